@@ -39,7 +39,7 @@ After a refusal the trainer makes a new `Publisher`, whose snapshot is empty. A 
 | Remember the refused tensors in the process | A restarted process would forget them. |
 | **Hold such an extent back, fill it from the newest version, and compare it again** | Kept. It reuses the fill, and only extents with an infinity pay for it. |
 
-If there is no version, or no store gives the extent in half of the publish's timeout, the infinity passes. A fill from another layout leaves finite numbers where the old version lacks a tensor, so adding a mask to a model takes `allow_nonfinite=True` once.
+If there is no version, or no store gives the extent in half of the publish's timeout, the infinity passes. Refusing it then would stop every model with a mask once its newest version is lost. A fill from another layout [needs care](bugs/new-layout-misjudges-infinities.md) where the old version lacks a tensor.
 
 ## Quantising
 

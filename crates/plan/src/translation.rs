@@ -27,6 +27,14 @@ pub struct Excerpt {
     shards: Vec<Shard>,
     /// Where each starts among the bytes, in order.
     starts: Vec<usize>,
+    lacking: Vec<Range<usize>>,
+}
+
+impl Excerpt {
+    /// The bytes of the tensors that the old layout lacks.
+    pub fn lacking(&self) -> &[Range<usize>] {
+        &self.lacking
+    }
 }
 
 impl Translation {
@@ -118,9 +126,13 @@ impl Translation {
     }
 
     fn add(&self, excerpt: &mut Excerpt, slot: Slot, region: &Region, start: u64) {
-        let Some(name) = self.names[slot.class as usize][slot.member as usize] else { return };
-        let (class, offset) =
-            (self.new.class(slot.class), Vec::from_iter(region.0.iter().map(|it| it.start)));
+        let class = self.new.class(slot.class);
+        let Some(name) = self.names[slot.class as usize][slot.member as usize] else {
+            return excerpt
+                .lacking
+                .push(start as usize..(start + region.volume() * class.dtype.bytes()) as usize);
+        };
+        let offset = Vec::from_iter(region.0.iter().map(|it| it.start));
         excerpt.shards.push(Shard::part(
             self.new.names.get(name),
             class.dtype,

@@ -71,6 +71,27 @@ def test_a_new_infinity_is_found_beyond_the_sample_that_ends_a_fill(store, model
     store.remove_model(model)
 
 
+@pytest.mark.parametrize("delta", [True, False])
+@pytest.mark.parametrize("size", [10, 900], ids=["a small one", "most of the extent"])
+def test_only_a_new_tensor_may_bring_infinities_to_a_new_layout(cluster, model, place, delta, size):
+    def source(seed: int, value: float) -> dict[str, torch.Tensor]:
+        found = weights(seed) | {"added": torch.full((size, size), -math.inf, dtype=torch.bfloat16).triu(1)}
+        found["b"][299, 200] = value
+        found["mask"] = found["mask"].float()
+        return {name: place(it) for name, it in found.items()}
+
+    with reshard.connect(cluster.url, delta=delta) as store:
+        Publisher(store, model, weights(0)).publish().wait()
+        for seed in (0, 1):
+            assert_refused(Publisher(store, model, source(seed, math.inf)), "b", "infinite")
+        publisher = Publisher(store, model, sound := source(0, 1))
+        publisher.publish().wait()
+        for name, it in sound.items():
+            assert store.get(model, name).tobytes() == it.cpu().view(torch.uint8).numpy().tobytes()
+        sound["added"].copy_(place(torch.full((size, size), -math.inf, dtype=torch.bfloat16)))
+        assert_refused(publisher, "added", "infinite")
+
+
 @pytest.mark.parametrize("dtype", FLOATS)
 def test_a_first_version_may_have_each_dtypes_largest_number_and_no_nan(store, model, place, dtype):
     values = torch.full((5000,), -torch.finfo(dtype).max, dtype=torch.float64)

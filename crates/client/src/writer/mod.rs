@@ -159,8 +159,9 @@ impl<Memory: WriterMemory> Writer<Memory> {
             make_memory(RankLayout { layout, rank: options.rank, hosts: rank.hosts, shards, environment })
                 .await?;
         let filling = (rank.clone(), launch.clone(), memory.inlet());
-        let start_fill =
-            Box::new(move |extents| Fill::start(&filling.0, &filling.1, extents, filling.2.clone()));
+        let start_fill = Box::new(move |extents, purpose| {
+            Fill::start(&filling.0, &filling.1, extents, purpose, filling.2.clone())
+        });
         let habits = Habits { deltas: store.session().delta, screens: false };
         let snapshot = Snapshot::new(memory, rank.layout.extents_of(rank.rank), habits, start_fill);
         let has_launch = options.launch.is_some();

@@ -14,7 +14,7 @@ use reshard_plan::{Checksums, ReplicaSums, Update, Updated};
 use reshard_wire::Footprint;
 
 use super::{
-    fill::{Fill, Filled, Sluice},
+    fill::{Fill, Filled, Purpose, Sluice},
     memory::{Compared, WriterMemory},
     packed::{Difference, Packed},
 };
@@ -50,7 +50,7 @@ pub(super) struct Habits {
 }
 
 /// Starts to fill these extents from the model's newest version, if there is one.
-pub(super) type StartFill = Box<dyn Fn(Vec<u32>) -> Option<Fill> + Send + Sync>;
+pub(super) type StartFill = Box<dyn Fn(Vec<u32>, Purpose) -> Option<Fill> + Send + Sync>;
 
 /// A rank's one copy of its boxes. Each publish is compared with it, and brings it up to date.
 pub(super) struct Snapshot<Memory> {
@@ -59,6 +59,8 @@ pub(super) struct Snapshot<Memory> {
     pub habits: Habits,
     /// The checksums of each extent that has been filled or compared, unless its last comparison didn't finish.
     sums: BTreeMap<u32, Checksums>,
+    /// Those that were filled with gaps, and haven't been compared since.
+    with_gaps: BTreeSet<u32>,
     fill: Option<Fill>,
     start_fill: StartFill,
     /// While it is `Some`, it takes the extents that have an infinity and had no old bytes, which aren't handed on.
@@ -67,8 +69,9 @@ pub(super) struct Snapshot<Memory> {
 
 impl<Memory: WriterMemory> Snapshot<Memory> {
     pub fn new(memory: Memory, extents: Range<u32>, habits: Habits, start_fill: StartFill) -> Self {
-        let fill = habits.deltas.then(|| start_fill(extents.clone().collect())).flatten();
-        Self { memory, extents, habits, sums: BTreeMap::new(), fill, start_fill, unjudged: None }
+        let fill = habits.deltas.then(|| start_fill(extents.clone().collect(), Purpose::Deltas)).flatten();
+        let (sums, with_gaps) = Default::default();
+        Self { memory, extents, habits, sums, with_gaps, fill, start_fill, unjudged: None }
     }
 
     /// Refuses arrays that don't fit their shards.
@@ -78,8 +81,8 @@ impl<Memory: WriterMemory> Snapshot<Memory> {
 
     /// Makes the snapshot equal to the arrays, and hands each extent to `ready` as soon as it is.
     ///
-    /// Only the newest version can tell whether an infinity is new. So an extent that has one, and had no old bytes, is
-    /// filled and compared again.
+    /// Only the newest version can tell whether an infinity is new. So an extent that has one, and lacked some old bytes,
+    /// is filled and compared again.
     pub async fn update(
         &mut self,
         arrays: &Memory::Arrays<'_>,
@@ -93,8 +96,8 @@ impl<Memory: WriterMemory> Snapshot<Memory> {
         let unjudged = self.unjudged.take().unwrap_or_default().into_inner();
         if !unjudged.is_empty() {
             self.sums.retain(|index, _| !unjudged.contains(index));
-            self.fill =
-                (self.start_fill)(Vec::from_iter(unjudged.clone())).filter(|_| !impatience.is_terminated());
+            self.fill = (self.start_fill)(Vec::from_iter(unjudged.clone()), Purpose::Judging)
+                .filter(|_| !impatience.is_terminated());
             self.compare_as_filled(arrays, unjudged, impatience.as_mut(), &mut sluice).await?;
         }
         sluice.drain(impatience).await;
@@ -136,7 +139,8 @@ impl<Memory: WriterMemory> Snapshot<Memory> {
     /// Counts those that have got their bytes.
     fn note_filled(&mut self, filled: Vec<Filled>, sluice: &mut Sluice<impl Fn(Packed)>) -> usize {
         let before = self.sums.len();
-        for Filled { index, sums, origin } in filled {
+        for Filled { index, sums, origin, has_gaps } in filled {
+            self.with_gaps.extend(has_gaps.then_some(index));
             self.sums.extend(sums.map(|sums| (index, sums)));
             origin.into_iter().for_each(|storing| sluice.expect(index, storing));
         }
@@ -153,7 +157,10 @@ impl<Memory: WriterMemory> Snapshot<Memory> {
         let (Habits { deltas, screens }, count) = (self.habits, AtomicUsize::new(0));
         let (known, unknown): (Vec<_>, Vec<_>) =
             extents.into_iter().partition(|index| self.sums.contains_key(index));
-        for (extents, has_old) in [(unknown, false), (known, true)] {
+        let (with_gaps, known) = known.into_iter().partition(|index| self.with_gaps.remove(index));
+        for (extents, has_bytes, has_old) in
+            [(unknown, false, false), (with_gaps, true, false), (known, true, true)]
+        {
             if extents.is_empty() {
                 continue;
             }
@@ -161,7 +168,7 @@ impl<Memory: WriterMemory> Snapshot<Memory> {
             let sums = Mutex::new(BTreeMap::from_iter(sums));
             // A device looks at its old bytes only for a delta.
             let update =
-                Update { has_old, wants_delta: has_old && (deltas || self.unjudged.is_none()), screens };
+                Update { has_old, wants_delta: has_bytes && (deltas || self.unjudged.is_none()), screens };
             self.memory.compare(arrays, &extents, update, &|compared| {
                 let before = sums.lock().insert(compared.index, compared.updated.sums.clone());
                 if let Some(unjudged) =
@@ -244,7 +251,7 @@ mod tests {
     }
 
     fn snapshot(deltas: bool) -> Snapshot<Byte> {
-        Snapshot::new(Byte(0), 0..1, Habits { deltas, screens: false }, Box::new(|_| None))
+        Snapshot::new(Byte(0), 0..1, Habits { deltas, screens: false }, Box::new(|_, _| None))
     }
 
     fn update(
@@ -290,7 +297,7 @@ mod tests {
     /// How many of its 9 seconds a publish waits for the third extent, after two with this checksum have come in turn.
     async fn seconds_waited(sum: u8) -> u64 {
         let ((sender, filled), began) = (mpsc::unbounded_channel(), Instant::now());
-        let fill = |index| _ = sender.send(Filled { index, sums: Some(sums_of(sum)), origin: None });
+        let fill = |index| _ = sender.send(Filled::new(index, Some(sums_of(sum))));
         fill(0);
         let mut snapshot =
             Snapshot { memory: Byte(1), extents: 0..3, fill: Some(Fill::of(filled)), ..snapshot(true) };

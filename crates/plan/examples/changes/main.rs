@@ -133,7 +133,7 @@ impl<'a> Race<'a> {
         let passes = |index: u32| {
             let bytes = &self.input.new[self.extents[index as usize].clone()];
             let old = &self.input.old[self.extents[index as usize].clone()];
-            self.plan.screen(&self.layout, index).check(0, Some(old), bytes).is_ok()
+            self.plan.screen(&self.layout, index, true).check(0, Some(old), bytes).is_ok()
         };
         let is_finite = self.layout.extents_of(0).all(passes);
         for (name, compare) in [

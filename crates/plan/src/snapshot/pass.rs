@@ -22,7 +22,6 @@ pub(super) struct Pass<'a> {
     pub screen: Option<Screen<'a>>,
     /// There is none if no delta is wanted, or once it has failed.
     pub encoder: Option<Encoder>,
-    has_old: bool,
     is_streamed: bool,
     marks: Marks,
     listed: Listed,
@@ -35,13 +34,12 @@ impl<'a> Pass<'a> {
         packer: Packer<'a>,
         encoder: Option<Encoder>,
         screen: Option<Screen<'a>>,
-        has_old: bool,
         extent_len: usize,
     ) -> Self {
         let (scanner, listed) = Default::default();
         let (is_streamed, buffer) =
             (extent_len >= MIN_STREAMED_BYTES, vec![0; extent_len.min(SECTION_BYTES) + LINE_BYTES]);
-        Self { packer, scanner, screen, encoder, has_old, is_streamed, marks: [0; _], listed, buffer }
+        Self { packer, scanner, screen, encoder, is_streamed, marks: [0; _], listed, buffer }
     }
 
     /// Updates the next section.
@@ -115,7 +113,7 @@ impl<'a> Pass<'a> {
         let compared = self.encoder.is_some().then_some((old, &mut self.marks));
         let is_suspect = self.scanner.add::<WIDTH>(Tile { offset, source, new, old: compared, ahead });
         match &mut self.screen {
-            Some(screen) if is_suspect => screen.check(offset, self.has_old.then_some(old), new),
+            Some(screen) if is_suspect => screen.check(offset, Some(old), new),
             _ => Ok(()),
         }
     }

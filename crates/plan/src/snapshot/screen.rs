@@ -84,15 +84,17 @@ pub struct Screen<'a> {
     offset: u64,
     /// The floats that it hasn't passed yet.
     floats: &'a [(Range<u64>, Format)],
+    /// Whether the old bytes that it is given are an earlier state of the weights.
+    has_old: bool,
     has_unjudged_infinity: bool,
 }
 
 impl SnapshotPlan {
-    /// The screen of one of the rank's extents.
-    pub fn screen(&self, layout: &Layout, extent: u32) -> Screen<'_> {
+    /// The screen of one of the rank's extents. Without [`has_old`](super::Update::has_old), it heeds no old bytes.
+    pub fn screen(&self, layout: &Layout, extent: u32, has_old: bool) -> Screen<'_> {
         let offset = layout.extent(extent).offset;
         let floats = &self.floats[self.floats.partition_point(|(bytes, _)| bytes.end <= offset)..];
-        Screen { plan: self, level: Level::default(), offset, floats, has_unjudged_infinity: false }
+        Screen { plan: self, level: Level::default(), offset, floats, has_old, has_unjudged_infinity: false }
     }
 }
 
@@ -101,6 +103,7 @@ impl Screen<'_> {
     /// passes if the `old` bytes have one there too, or aren't known.
     pub fn check(&mut self, start: usize, old: Option<&[u8]>, new: &[u8]) -> Result<()> {
         let (start, end) = (self.offset + start as u64, self.offset + (start + new.len()) as u64);
+        let old = old.filter(|_| self.has_old);
         while self.floats.first().is_some_and(|(bytes, _)| bytes.end <= start) {
             self.floats = &self.floats[1..];
         }

@@ -13,9 +13,9 @@ use crate::{
 /// What is asked of [`SnapshotPlan::update`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Update {
-    /// Whether the snapshot has an earlier state of the extent.
+    /// Whether the snapshot has an earlier state of all the extent's weights, by which to judge an infinity.
     pub has_old: bool,
-    /// Whether to make the delta from that state.
+    /// Whether to make the delta from the snapshot's bytes.
     pub wants_delta: bool,
     /// Whether the new bytes must pass the extent's [`Screen`](super::Screen).
     pub screens: bool,
@@ -76,9 +76,8 @@ impl SnapshotPlan {
             Some(_) => sample,
             None => sample_of(&packer, lanes.sections(0..len), snapshot_of_extent),
         });
-        let screen = update.screens.then(|| self.screen(layout, extent));
-        let mut pass =
-            Pass::new(packer, is_worth_it.then(|| Encoder::new(&lanes)), screen, update.has_old, len);
+        let screen = update.screens.then(|| self.screen(layout, extent, update.has_old));
+        let mut pass = Pass::new(packer, is_worth_it.then(|| Encoder::new(&lanes)), screen, len);
         let (mut sums, mut old_sums) = (Checksums::default(), Vec::new());
         for start in (0..len).step_by(CHUNK_BYTES) {
             for (section, width) in lanes.sections(start..len.min(start + CHUNK_BYTES)) {

@@ -31,12 +31,28 @@ const AT_ONCE_ONE_IN: usize = 8;
 const MIN_AT_ONCE: usize = 2;
 const MAX_AT_ONCE: usize = 8;
 
+/// What the old bytes are wanted for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Deltas,
+    /// To tell whether an infinity is new. No weight is finite then in a tensor that the version lacks.
+    Judging,
+}
+
 /// An extent that the fill is done with.
 pub(super) struct Filled {
     pub index: u32,
     /// The checksums that the snapshot should now have there, unless the extent couldn't be filled.
     pub sums: Option<Checksums>,
     pub origin: Option<StoringOrigin>,
+    /// Whether zeros stand in there for tensors that the version lacks.
+    pub has_gaps: bool,
+}
+
+impl Filled {
+    pub fn new(index: u32, sums: Option<Checksums>) -> Self {
+        Self { index, sums, origin: None, has_gaps: false }
+    }
 }
 
 /// It ends once an extent of the origin is stored, or can't be. Dropping it ends the storing.
@@ -61,10 +77,14 @@ impl Fill {
         rank: &Arc<Rank>,
         launch: &Launch,
         extents: Vec<u32>,
+        purpose: Purpose,
         inlet: Arc<dyn Inlet>,
     ) -> Option<Self> {
-        let has_chains = rank.outlook.lock().parent(*extents.first()?).is_some();
-        if !has_chains && rank.in_other_layout.is_none() {
+        let parent = rank.outlook.lock().parent(*extents.first()?).map(|parent| parent.base.publish);
+        let has_version = parent.is_some_and(|publish| !publish.is_origin());
+        // Once the group has committed a version, that is the newest.
+        let in_other_layout = rank.in_other_layout.filter(|_| !has_version);
+        if !has_version && in_other_layout.is_none() {
             return None;
         }
         let sample = (extents.len() / AT_ONCE_ONE_IN).clamp(MIN_AT_ONCE, MAX_AT_ONCE);
@@ -73,7 +93,8 @@ impl Fill {
         let filler = Arc::new(Filler {
             rank: rank.clone(),
             fetcher: Fetcher::new(rank.clone(), &launch.model),
-            origin: rank.in_other_layout.map(|number| Origin::new(rank.clone(), launch.clone(), number)),
+            origin: in_other_layout.map(|number| Origin::new(rank.clone(), launch.clone(), number)),
+            purpose,
             gate: gate.clone(),
             waiting: Mutex::new(spread(&extents, sample).into_iter()),
         });
@@ -115,6 +136,7 @@ struct Filler {
     rank: Arc<Rank>,
     fetcher: Fetcher,
     origin: Option<Origin>,
+    purpose: Purpose,
     gate: Arc<Gate>,
     waiting: Mutex<std::vec::IntoIter<u32>>,
 }
@@ -127,10 +149,7 @@ impl Filler {
                 Ok(pages) => spare = Pages::into_memory(pages),
                 Err(error) => {
                     tracing::debug!(%error, "extent {index} of the snapshot isn't filled");
-                    self.gate
-                        .lock()
-                        .iter()
-                        .for_each(|(_, done)| _ = done.send(Filled { index, sums: None, origin: None }));
+                    self.gate.lock().iter().for_each(|(_, done)| _ = done.send(Filled::new(index, None)));
                 }
             }
         }
@@ -146,15 +165,18 @@ impl Filler {
         let memory = spare.filter(|spare| spare.len() == len).map_or_else(|| Memory::private(len), Ok)?;
         let Some(origin) = &self.origin else {
             let (memory, sums) = self.read(index, memory).await?;
-            return self.put_in(Pages::new(memory), Filled { index, sums: Some(sums), origin: None }).await;
+            return self.put_in(Pages::new(memory), Filled::new(index, Some(sums))).await;
         };
-        let mut memory = origin.read(&self.fetcher, index, memory).await?;
+        let (mut memory, has_all) = origin.read(&self.fetcher, index, memory, self.purpose).await?;
         let gate = self.gate.clone();
         let sum = move || {
             gate.lock().iter().for_each(|(inlet, _)| inlet.tamper(&mut memory));
             (Checksums::of(&memory), memory)
         };
         let (sums, memory) = self.rank.session.environment.blocking(sum).await;
+        if self.purpose == Purpose::Judging {
+            return self.put_in(Pages::new(memory), Filled::new(index, Some(sums))).await;
+        }
         let (pages, (mut wanted, storing)) = (Pages::new(memory), oneshot::channel());
         let store = origin.store(index, pages.clone(), sums.clone()).await?;
         // The task outlasts a fill that is stopped, for as long as a delta waits for it. So it begins before a publish
@@ -166,7 +188,8 @@ impl Filler {
                 stored = store => stored,
             }
         });
-        let spare = self.put_in(pages, Filled { index, sums: Some(sums), origin: Some(storing) }).await?;
+        let filled = Filled { index, sums: Some(sums), origin: Some(storing), has_gaps: !has_all };
+        let spare = self.put_in(pages, filled).await?;
         if let Ok(Err(error)) = stored.await {
             tracing::info!(%error, "readers will take this launch's first version whole");
             *self.waiting.lock() = Default::default();

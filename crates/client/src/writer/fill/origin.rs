@@ -10,7 +10,7 @@ use reshard_plan::{Checksums, Translation};
 use reshard_wire::{Footprint, PublishId, Selector};
 use tokio::sync::OnceCell;
 
-use super::fetch::Fetcher;
+use super::{Purpose, fetch::Fetcher};
 use crate::{
     Info,
     writer::{
@@ -24,6 +24,8 @@ use crate::{
 
 /// How many of the parcels that make one extent are fetched at a time. After an import there is one for each tensor.
 const PARCELS_AT_ONCE: usize = 4;
+/// These bytes are a NaN in every dtype that has infinities.
+const NOT_FINITE: u8 = 0xff;
 
 /// A rank's part of its group's origin.
 pub(super) struct Origin {
@@ -49,8 +51,14 @@ impl Origin {
         self.source.get_or_init(find).await.as_ref().map_err(Error::clone)
     }
 
-    /// Reads what the version has of one of the rank's extents.
-    pub async fn read(&self, fetcher: &Fetcher, index: u32, mut out: Memory) -> Result<Memory> {
+    /// Reads what the version has of one of the rank's extents, and tells whether it has all the tensors there.
+    pub async fn read(
+        &self,
+        fetcher: &Fetcher,
+        index: u32,
+        mut out: Memory,
+        purpose: Purpose,
+    ) -> Result<(Memory, bool)> {
         let (environment, (info, translation)) = (&self.rank.session.environment, self.source().await?);
         let (planner, translation) = (translation.clone(), translation.clone());
         let plan = move || {
@@ -58,7 +66,7 @@ impl Origin {
             planner.plan(&excerpt).map(|plan| (excerpt, plan))
         };
         let (excerpt, plan) = environment.blocking(plan).await?;
-        if plan.bytes() < out.len().div_ceil(2) as u64 {
+        if purpose == Purpose::Deltas && plan.bytes() < out.len().div_ceil(2) as u64 {
             return Err(Error::not_found("most of the extent is of tensors that the newest version lacks"));
         }
         let mut staged = Memory::private(plan.bytes() as usize)?;
@@ -69,9 +77,14 @@ impl Origin {
             parcels.push(fetcher.packed(info, parcel.extent, plan.gather(number), out));
         }
         stream::iter(parcels).buffer_unordered(PARCELS_AT_ONCE).try_collect::<()>().await?;
-        environment
-            .blocking(move || translation.fill(&excerpt, (&plan, &staged), &mut out).map(|()| out))
-            .await
+        let fill = move || {
+            translation.fill(&excerpt, (&plan, &staged), &mut out)?;
+            if purpose == Purpose::Judging {
+                excerpt.lacking().iter().for_each(|bytes| out[bytes.clone()].fill(NOT_FINITE));
+            }
+            Ok((out, excerpt.lacking().is_empty()))
+        };
+        environment.blocking(fill).await
     }
 
     /// Gives the work that puts an extent on two stores, and makes it the parent of the first publish's.

@@ -181,7 +181,7 @@ impl<D: Comparer> DeviceSnapshot<D> {
         let (extent, lanes, device) = (&self.extents.all[&index], self.layout.lanes(index), &source.device);
         let mut sums = extent.sums.lock();
         let old = sums.take().filter(|_| update.wants_delta);
-        let mut screen = update.screens.then(|| self.plan.screen(&self.layout, index));
+        let mut screen = update.screens.then(|| self.plan.screen(&self.layout, index, update.has_old));
         let runs = if old.is_some() { Run::all(&lanes, device.scratch_bytes()) } else { Vec::new() };
         let (linear, found) = {
             let mut programs = source.programs(&self.plan);
@@ -199,9 +199,11 @@ impl<D: Comparer> DeviceSnapshot<D> {
         });
         let change =
             old.map(|old| Change::of(&lanes, (&old, linear), runs.iter().zip(found), screen.as_mut()));
+        let mut has_unjudged_infinity = screen.is_some_and(|screen| screen.has_unjudged_infinity());
         let changed = match change.transpose()? {
             Some(Change::Delta(updated)) => {
                 *sums = Some(updated.sums.clone());
+                let updated = Updated { has_unjudged_infinity, ..updated };
                 return Ok(Compared { index, updated, whole: Box::new((self.extents.clone(), index)) });
             }
             Some(Change::Dense(changed)) => Some(changed),
@@ -215,9 +217,8 @@ impl<D: Comparer> DeviceSnapshot<D> {
         };
         let (pages, new) = self.extents.download(extent, linear)?;
         // Of a dense extent, the changes have been screened.
-        let mut has_unjudged_infinity = false;
         if update.screens && changed.is_none() {
-            let mut screen = self.plan.screen(&self.layout, index);
+            let mut screen = self.plan.screen(&self.layout, index, false);
             screen.check(0, None, pages.memory())?;
             has_unjudged_infinity = screen.has_unjudged_infinity();
         }
