@@ -1,7 +1,7 @@
 //! A store's disk, with a page cache that a loss of power empties.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::BTreeMap,
     io::{self, ErrorKind},
     path::{Path, PathBuf},
@@ -76,8 +76,8 @@ pub struct Disk {
     pub full: bool,
     /// Counts the changes to the files.
     pub changes: u64,
-    /// What stores have read from it, and written to it.
-    pub moved_bytes: u64,
+    /// What stores have read from it, and written to it. A judge may read while it has the disk borrowed.
+    pub moved_bytes: Cell<u64>,
     /// How the disk was in the middle of the last write, if the machine is to have failed then.
     pub interrupted: Option<Box<Disk>>,
     files: BTreeMap<PathBuf, File>,
@@ -216,7 +216,7 @@ impl Disk {
         if self.full {
             return Err(ErrorKind::StorageFull.into());
         }
-        self.moved_bytes += bytes.len() as u64;
+        self.moved_bytes.update(|moved| moved + bytes.len() as u64);
         if new {
             assert!(self.files.insert(path.into(), File::default()).is_none(), "{path:?} isn't new");
         }
@@ -331,7 +331,7 @@ impl FileReader for OpenFile {
     }
 
     fn read_at(&self, bytes: &mut [u8], offset: usize) -> io::Result<()> {
-        self.disk.0.borrow_mut().moved_bytes += bytes.len() as u64;
+        self.disk.0.borrow().moved_bytes.update(|moved| moved + bytes.len() as u64);
         bytes.copy_from_slice(self.bytes.get(offset..offset + bytes.len()).ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())
     }

@@ -162,12 +162,12 @@ impl reshard_session::Process for Surroundings {
             sleep_ms(0..if mishap(0.002) { 3000 } else { 40 }).await;
             let (world, _turn) = (world(), OptionFuture::from(queue.as_ref().map(|it| it.lock())).await);
             let machine = &world.machines[process.machine];
-            let before = machine.disk.borrow().moved_bytes;
+            let before = machine.disk.borrow().moved_bytes.get();
             work();
             if process.is_node {
                 faults::maybe_crash_in_write(process.machine);
             }
-            let bytes = machine.disk.borrow().moved_bytes.saturating_sub(before);
+            let bytes = machine.disk.borrow().moved_bytes.get().saturating_sub(before);
             machine.disk_rate.pay_for(bytes).await;
         });
     }
