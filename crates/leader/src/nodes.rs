@@ -468,7 +468,11 @@ impl Nodes {
         if !sources.is_empty() && sources.iter().all(|source| source.has != Has::Sound) {
             let ancestors = predecessor::ancestors(step.catalog, extent);
             for &store in step.catalog.stores.keys() {
-                let has_one = |has: &Inventory| ancestors.iter().any(|it| has.sound.contains(*it));
+                // A copy in quarantine may give every byte, with its parity or beside another.
+                let has_one = |has: &Inventory| {
+                    let lists = [&has.sound, &has.unlisted, &has.damaged];
+                    ancestors.iter().any(|it| lists.iter().any(|list| list.contains(*it)))
+                };
                 if self.inventory(step, store).is_some_and(has_one)
                     && sources.iter().all(|it| it.store != store)
                 {

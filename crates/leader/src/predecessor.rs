@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use reshard_base::{Hash, NodeId};
 
 use reshard_catalog::{Catalog, NewGroup, Version};
-use reshard_wire::{ExtentId, Holders, message::Predecessor};
+use reshard_wire::{ExtentId, Holders, limits::MAX_UNSAVED_VERSIONS, message::Predecessor};
 
 /// How many newer versions of an extent, and how many older ones, are searched for a store that has its chain.
 pub(super) const VERSIONS_SEARCHED: usize = 8;
@@ -46,7 +46,7 @@ pub(super) fn other_holders(catalog: &Catalog, extent: ExtentId) -> impl Iterato
     })
 }
 
-/// The same extent in the versions before this one, on which its delta may rest.
+/// The same extent in the versions before this one, on which its delta may rest. They reach past all unsaved ones.
 pub(super) fn ancestors(catalog: &Catalog, extent: ExtentId) -> Vec<ExtentId> {
     let is_delta = catalog.placed(extent).is_some_and(|placed| placed.is_delta);
     let chain = Chain::of(catalog, extent).filter(|_| is_delta);
@@ -57,7 +57,8 @@ pub(super) fn ancestors(catalog: &Catalog, extent: ExtentId) -> Vec<ExtentId> {
 pub(super) fn earlier(catalog: &Catalog, (model, layout): (&str, Hash), extent: ExtentId) -> Vec<ExtentId> {
     let infos = catalog.models[model].versions.values().rev().map(|version| &version.info);
     let earlier = infos.filter(|info| info.layout == layout && info.publish < extent.publish);
-    earlier.take(VERSIONS_SEARCHED).map(|info| ExtentId { publish: info.publish, ..extent }).collect()
+    let searched = earlier.take(MAX_UNSAVED_VERSIONS + VERSIONS_SEARCHED);
+    searched.map(|info| ExtentId { publish: info.publish, ..extent }).collect()
 }
 
 /// The holders of the same extent in the model's newest version, if that has the same layout.

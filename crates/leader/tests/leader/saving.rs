@@ -273,3 +273,38 @@ fn a_publish_that_finds_no_room_waits_for_what_saving_will_free() {
     });
     assert_eq!(may_come, [false, false, false, true]);
 }
+
+#[test]
+fn repair_of_a_delta_asks_each_store_that_has_anything_of_an_earlier_version() {
+    let first = || [EXTENT].into_iter().collect();
+    let (damaged, unlisted, sound) = (
+        Inventory { damaged: first(), ..Default::default() },
+        Inventory { unlisted: first(), ..Default::default() },
+        Inventory { sound: first(), ..Default::default() },
+    );
+    for (has, last) in [(damaged, 1), (unlisted, 1), (sound, MAX_UNSAVED_VERSIONS as u64 - 1)] {
+        let mut rig = Rig::with_group(1);
+        rig.commit_unproven(0, [1, 3]);
+        for sequence in 1..=last {
+            let mut receipt = closing(PublishId { sequence, ..FIRST }, 0, [1, 2], Default::default());
+            let CatalogRequest::Receipt(it) = &mut receipt else { unreachable!() };
+            it.extents[0].1.is_delta = true;
+            rig.send(receipt);
+            std::mem::take(&mut rig.asked).into_iter().for_each(|(_, it)| rig.handle(Event::Unproven(it)));
+        }
+        // Store 1 has nothing left, and store 2 only the deltas.
+        let delta = |sequence| ExtentId::from((FIRST.group, sequence, 0));
+        let deltas = Inventory { damaged: (1..=last).map(delta).collect(), ..Default::default() };
+        let beats = [beat(1, false), heartbeat(2, 2, Some(deltas)), heartbeat(3, 3, Some(has))];
+        let mut orders = (0..30).filter_map(|_| {
+            rig.pass(1, &beats);
+            let order = rig.last_repair.take();
+            rig.asked_stores().into_iter().for_each(|it| rig.answer(it, Err(Error::unavailable("not yet"))));
+            order
+        });
+        assert!(
+            orders.any(|it| it.id == delta(last) && it.sources == ["store2:7400", "store3:7400"]),
+            "{last}"
+        );
+    }
+}
