@@ -75,7 +75,7 @@ In the table's runs, the stores' processor time fell only from 1.31 to 1.00 s an
 ## What went wrong
 
 - The first rule let a version with a stand-in wait like any other. Four stories of the simulation then found stand-ins that stayed for five minutes. Such a version is now due at once.
-- The gap first grew without bound as the trail filled. The first overloaded pass, whose length nobody knows, then ended in a sync of 12.7 s in the simulation, where the steady ones took 4.2 s. With a bound the worst takes 6.7 s.
-- The simulation's first slow disk served whole chains in turn, and so made every put wait for seconds. Tasks now share it in slices.
+- The gap first grew without bound as the trail filled. The first overloaded pass, whose length nobody knows, then ended in a sync of 12.7 s in the simulation, where the steady ones took 4.2 s. With a bound the worst took 6.7 s.
+- The simulation's first slow disk served whole chains in turn, and so made every put wait for seconds. Tasks now share it in slices. It then charged a task only at its next piece of work, [which made puts free](bugs/pass-outlasts-its-pace.md) once each call had its own task. With each result held until it is paid for, the steady syncs take 3.8 s and the worst 5.8 s.
 - The benchmark asked whether a deleted version had been saved. That is a late wait, so it would have turned off what it measured.
 - Folding at the head of the pass would spare the next pass three deltas. It was dropped unbuilt: a retained version's delta would go with the old chain, and readers of a closed writer would read whole.

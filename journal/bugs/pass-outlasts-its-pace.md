@@ -9,4 +9,4 @@ The trail filled, and the next answer was held until the pass ended.
 
 **Fix.** None yet. The gap could follow the room that is left when a pass begins, or stores could say how far a pass has come.
 
-**The simulation's part.** Its disks charged a task for its bytes only at that task's next piece of work. Once each call had a task of its own, a put had no next piece, so writers outran the disks, and passes paid for them.
+**The simulation's part.** Its disks charged a task for its bytes only at that task's next piece of work. Once each call had a task of its own, a put had no next piece, so writers outran the disks, and passes paid for them. Its disks now hold back each result until its bytes are paid for.

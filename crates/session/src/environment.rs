@@ -23,12 +23,15 @@ use tokio_util::task::AbortOnDropHandle;
 /// The values of which a process has one, each of its own type.
 pub type Globals = Mutex<Vec<Arc<dyn Any + Send + Sync>>>;
 
+/// Work that may block. It gives the step that hands its result over.
+pub type BlockingWork = Box<dyn FnOnce() -> Box<dyn FnOnce()> + Send>;
+
 /// The process behind an [`Environment`].
 pub trait Process: Send + Sync {
     /// Runs a task to its end. It may hold the task up, or drop it and never return.
     fn supervise<'a>(&self, task: BoxFuture<'a, ()>) -> BoxFuture<'a, ()>;
     /// Starts work that may block.
-    fn start_blocking(&self, runtime: &Handle, work: Box<dyn FnOnce() + Send>);
+    fn start_blocking(&self, runtime: &Handle, work: BlockingWork);
     /// See [`Environment::threads`].
     fn threads(&self) -> usize;
     /// See [`Environment::random_u64`].
@@ -99,7 +102,10 @@ impl Environment {
         work: F,
     ) -> impl Future<Output = T> + Send + use<T, F> {
         let (sender, receiver) = oneshot::channel();
-        let work = move || _ = sender.send(catch_unwind(AssertUnwindSafe(work)));
+        let work = move || -> Box<dyn FnOnce()> {
+            let result = catch_unwind(AssertUnwindSafe(work));
+            Box::new(move || _ = sender.send(result))
+        };
         self.process.start_blocking(&self.runtime, Box::new(work));
         async {
             match receiver.await {
@@ -165,8 +171,8 @@ impl Process for RealProcess {
         task
     }
 
-    fn start_blocking(&self, runtime: &Handle, work: Box<dyn FnOnce() + Send>) {
-        runtime.spawn_blocking(work);
+    fn start_blocking(&self, runtime: &Handle, work: BlockingWork) {
+        runtime.spawn_blocking(|| work()());
     }
 
     fn threads(&self) -> usize {

@@ -36,7 +36,7 @@ use bytes::Bytes;
 pub use catalog::{call_voter, patience_for};
 pub use crossed::Crossed;
 pub use envelope::{CatalogCall, CatalogReply, Errand, Signed};
-pub use environment::{Environment, Globals, Process};
+pub use environment::{BlockingWork, Environment, Globals, Process};
 pub use lease::Claim;
 pub use lease::Lease;
 pub use lease::Renewal;

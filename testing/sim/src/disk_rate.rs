@@ -1,15 +1,11 @@
 //! A disk that takes time for its bytes.
 //!
-//! Blocking work runs at once in the simulation, so its task pays afterwards: the task's next piece of such work waits
-//! until the disk has moved the bytes of the last. Tasks share the disk in slices.
+//! Blocking work runs at once in the simulation, and its result is held back until the disk has moved its bytes. Pieces of
+//! work share the disk in slices.
 
-use std::{
-    cell::{Cell, RefCell},
-    rc::{Rc, Weak},
-    time::Duration,
-};
+use std::{cell::Cell, time::Duration};
 
-use tokio::{sync::Mutex, task, time::sleep};
+use tokio::{sync::Mutex, time::sleep};
 
 const SLICE_BYTES: u64 = 16 << 10;
 
@@ -17,21 +13,9 @@ const SLICE_BYTES: u64 = 16 << 10;
 pub struct DiskRate {
     pub bytes_per_s: Cell<Option<u64>>,
     turn: Mutex<()>,
-    queues: RefCell<Vec<(task::Id, Weak<Mutex<()>>)>>,
 }
 
 impl DiskRate {
-    /// The queue of the present task's blocking work, if the disk has a limit.
-    pub fn queue(&self) -> Option<Rc<Mutex<()>>> {
-        let (task, mut queues) = (self.bytes_per_s.get().and(task::try_id())?, self.queues.borrow_mut());
-        queues.retain(|(_, queue)| queue.strong_count() > 0);
-        queues.iter().find(|(id, _)| *id == task).and_then(|(_, queue)| queue.upgrade()).or_else(|| {
-            let queue = Rc::default();
-            queues.push((task, Rc::downgrade(&queue)));
-            Some(queue)
-        })
-    }
-
     /// Takes as long as the disk needs for so many bytes, beside its other work.
     pub async fn pay_for(&self, bytes: u64) {
         let Some(rate) = self.bytes_per_s.get() else { return };

@@ -10,12 +10,11 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
-use futures::future::OptionFuture;
 use futures::{FutureExt, future::BoxFuture};
 use reshard_base::{Error, Result};
 use reshard_client::Store;
 use reshard_net::Endpoint;
-use reshard_session::{Environment, Globals, Session};
+use reshard_session::{BlockingWork, Environment, Globals, Session};
 use send_wrapper::SendWrapper;
 use tokio::runtime::Handle;
 
@@ -155,20 +154,20 @@ impl reshard_session::Process for Surroundings {
         SendWrapper::new(Rc::clone(&self.0).supervise(task)).boxed()
     }
 
-    fn start_blocking(&self, _: &Handle, work: Box<dyn FnOnce() + Send>) {
+    fn start_blocking(&self, _: &Handle, work: BlockingWork) {
         let process = Rc::clone(&self.0);
-        let queue = world().machines[process.machine].disk_rate.queue();
         self.0.spawn(async move {
             sleep_ms(0..if mishap(0.002) { 3000 } else { 40 }).await;
-            let (world, _turn) = (world(), OptionFuture::from(queue.as_ref().map(|it| it.lock())).await);
+            let world = world();
             let machine = &world.machines[process.machine];
             let before = machine.disk.borrow().moved_bytes.get();
-            work();
+            let hand_over = work();
             if process.is_node {
                 faults::maybe_crash_in_write(process.machine);
             }
             let bytes = machine.disk.borrow().moved_bytes.get().saturating_sub(before);
             machine.disk_rate.pay_for(bytes).await;
+            hand_over();
         });
     }
 
