@@ -29,13 +29,26 @@ pub(crate) struct CallStream {
     ahead: (u64, u64),
     /// How often such a frame has moved on.
     moves_ahead: u64,
+    /// How many bytes had then yet to be acknowledged before all of this stream's were, and how often they have fallen.
+    unacknowledged: u64,
+    falls: u64,
     _ticket: Option<Ticket>,
 }
 
 impl CallStream {
     pub(super) fn new(mux: Arc<Mux>, id: u32, ticket: Option<Ticket>) -> Self {
-        let leaving = Leaving::Closed.into();
-        Self { mux, id, began: Instant::now(), leaving, ahead: (0, 0), moves_ahead: 0, _ticket: ticket }
+        let (began, leaving) = (Instant::now(), Leaving::Closed.into());
+        Self {
+            mux,
+            id,
+            began,
+            leaving,
+            ahead: (0, 0),
+            moves_ahead: 0,
+            unacknowledged: 0,
+            falls: 0,
+            _ticket: ticket,
+        }
     }
 
     /// What the client has said that the call moves.
@@ -87,9 +100,13 @@ impl Link for CallStream {
         let to_come = (state.receiver.left as u64).saturating_sub(wire.socket.queued_bytes()?.0);
         let (frame, before) = std::mem::replace(&mut self.ahead, (state.receiver.frames, to_come));
         self.moves_ahead += u64::from(frame == state.receiver.frames && to_come < before);
+        // Only a fall shows that the peer is there. The count rises with the head of any frame that this end writes.
+        let unacknowledged = state.unacknowledged_bytes(id)?;
+        let before = std::mem::replace(&mut self.unacknowledged, unacknowledged);
+        self.falls += u64::from(unacknowledged < before);
         let inflow = &state.streams[&id].inflow;
         let come = inflow.aside_bytes() as u64 + state.receiver.crowded_frames + self.moves_ahead;
-        Ok((come, state.unacknowledged_bytes(id)? + state.sent_ahead_of(id)))
+        Ok((come, self.falls + state.sent_ahead_of(id)))
     }
 
     fn poll_ready(

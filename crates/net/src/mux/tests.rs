@@ -120,3 +120,60 @@ async fn a_stalled_peer_keeps_its_connection_for_a_while_and_for_good_once_it_an
         assert_eq!(open(&mux, Load::MESSAGES).is_some(), answers);
     }
 }
+
+/// A socket whose packets are lost. It counts the bytes that aren't acknowledged.
+struct CutOff(Arc<Mutex<u64>>);
+
+impl Link for CutOff {
+    fn is_unix(&self) -> bool {
+        false
+    }
+    fn is_loopback(&self) -> bool {
+        false
+    }
+    fn is_quiet(&self) -> bool {
+        true
+    }
+    fn queued_bytes(&self) -> io::Result<(u64, u64)> {
+        Ok((0, *self.0.lock()))
+    }
+    fn poll_ready(&mut self, _: &mut Context<'_>, _: tokio::io::Interest, _: usize) -> Poll<io::Result<()>> {
+        Poll::Pending
+    }
+    fn poll_closed(&mut self, _: &mut Context<'_>) -> Poll<()> {
+        Poll::Pending
+    }
+    fn try_read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        Err(io::ErrorKind::WouldBlock.into())
+    }
+    fn try_write(
+        &self,
+        slices: &[io::IoSlice<'_>],
+        _: Option<std::os::fd::BorrowedFd<'_>>,
+    ) -> io::Result<usize> {
+        let len = slices.iter().map(|slice| slice.len()).sum();
+        *self.0.lock() += len as u64;
+        Ok(len)
+    }
+    fn take_fd(&mut self) -> Option<std::os::fd::OwnedFd> {
+        None
+    }
+    fn discard_unsent_on_close(&self) {}
+}
+
+#[tokio::test]
+async fn what_other_calls_write_to_a_peer_that_is_cut_off_is_no_sign_of_its_life() {
+    let unacknowledged = Arc::<Mutex<u64>>::default();
+    let driver = Driver::new(Stream::new(Box::new(CutOff(unacknowledged.clone())), Duration::MAX), true);
+    let call = || {
+        let stream = open(&driver.mux, Load::MESSAGES).unwrap();
+        stream.try_write(&[io::IoSlice::new(&[0; 100])], None).unwrap();
+        stream
+    };
+    let mut waiting = call();
+    let before = waiting.progress(false).unwrap();
+    drop(call());
+    assert_eq!(waiting.progress(true).unwrap(), before);
+    *unacknowledged.lock() -= 10;
+    assert_ne!(waiting.progress(true).unwrap(), before);
+}
