@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use reshard_base::{Hash, Scope, checksum, metered::entries_scanned, wire::encode};
 use reshard_catalog::Command;
 use reshard_wire::{
-    HoldId, HolderId, Selector,
+    HoldId, HolderId, Place, Selector,
     change::Change,
     message::{
         Bookmark, CatalogRequest, CatalogResponse, Guidance, Heartbeat, HostModels, Interest, Keepers,
@@ -19,6 +19,7 @@ use crate::{rig::*, upkeep::guidance};
 #[derive(Default)]
 struct Host {
     id: u64,
+    place: Place,
     models: HostModels,
     told: Option<(Bookmark, HostModels)>,
     rosters: BTreeMap<RosterKey, Roster>,
@@ -48,7 +49,7 @@ impl Host {
     fn heartbeat(&mut self) -> Heartbeat {
         let CatalogRequest::Heartbeat(mut beat) = heartbeat(self.id, self.id, None) else { unreachable!() };
         self.models.tell(self.told.take().as_ref(), &mut beat);
-        Heartbeat { store: false, ..beat }
+        Heartbeat { store: false, place: self.place.clone(), ..beat }
     }
 
     fn follow(&mut self, guidance: Guidance) {
@@ -105,6 +106,24 @@ fn a_host_that_joins_costs_each_other_a_tenth_of_its_roster_and_table() {
     let [whole, changes] = [0, 1].map(|host| encode(&hosts[host].beat(&mut rig).0).len());
     assert!(10 * changes < whole && hosts[0].rosters == hosts[1].rosters, "{changes} of {whole} bytes");
     assert_eq!(hosts[0].tables, hosts[1].tables);
+}
+
+#[test]
+fn a_host_that_moves_to_another_site_leaves_the_roster_and_the_table_of_the_first() {
+    for restarts in [false, true] {
+        let (mut rig, mut hosts) = (Rig::new(), [0, 1, 2].map(Host::new));
+        hosts.iter_mut().for_each(|host| host.read(MODEL, 0));
+        settle(&mut rig, &mut hosts);
+        if restarts {
+            hosts[2] = Host::new(2);
+            hosts[2].read(MODEL, 0);
+        }
+        hosts[2].place = Place::new(Some("far"), None).unwrap();
+        settle(&mut rig, &mut hosts);
+        let sizes =
+            hosts.map(|host| (host.rosters[&key(MODEL)].members.len(), host.tables[MODEL].hosts.len()));
+        assert_eq!(sizes, [(2, 2), (2, 2), (1, 1)]);
+    }
 }
 
 #[test]
