@@ -63,6 +63,6 @@ Each change's own gain is known only in counts. Repeats save 0.83 packets a seco
 ## Wrong guesses, and what was left
 
 - I expected the test of growth to pass as it was. It failed for "half leave", where the larger fleet lost 80% of its keepers and the smaller 50%. Whole tables had hidden that. Its hosts' ids are now shuffled. On the way I found that a dying host could take a dead keeper's place, and mending that saved a fifth of those bytes.
-- The simulated sync behind a sick far keeper went from 4.99 to 5.24 s, against a limit of 5. The old code went over that limit in 4 of 16 seeds too. Hosts still asked the sick keeper as a relay. Without that the median is 4.2 s, where it was 4.6, and 3 of 16 seeds are still over it.
+- The simulated sync behind a sick far keeper went from 4.99 to 5.24 s, against a limit of 5. The old code went over that limit in 4 of 16 seeds too. Hosts still asked the sick keeper as a relay. Without that the median is 4.2 s, where it was 4.6, and 3 of 16 seeds were still over it. [Two more waits for that host](bugs/sick-far-host-is-waited-for-in-three-roles.md) explained the rest.
 - Small models keep their tables. An idle table now costs no byte, and at a far site it is what makes an adapter cross once. But each join still deals each table again, and a launch of 64 hosts with 128 models cost the leader about 20 CPU-s.
 - The first difference of two rosters searched one for each member of the other. With 2,048 hosts in one roster that was over a quarter of a busy leader's time, and it is now one pass.

@@ -10,7 +10,7 @@
 use std::{pin::pin, time::Duration};
 
 use bytes::Bytes;
-use futures::future::select;
+use futures::future::{Either, select};
 use reshard_base::{
     Error, ErrorKind, Hash, Result,
     wire::{decode, encode},
@@ -96,29 +96,43 @@ impl Session {
         if round_trip.is_long() { ROUND_TRIPS_OF_A_CALL * round_trip.usual } else { Duration::ZERO }
     }
 
-    /// All hosts turn to the same second courier, so a silent first one costs the leader only one more copy.
+    /// All hosts turn to the same second courier, so a silent first one costs the leader only one more copy. A first one that
+    /// the second has overtaken gets no head start until it has won again, or it would delay every answer.
     async fn ask_couriers(&self, hash: Hash) -> Option<Bytes> {
-        let (mut first, second) = (pin!(self.ask_courier(hash, 0)), pin!(self.ask_courier(hash, 1)));
-        match timeout(FIRST_COURIER_TIME + self.way_to_leader(), &mut first).await {
-            Ok(Some(bytes)) => Some(bytes),
-            Ok(None) => second.await,
-            Err(_) => match select(first, second).await.into_inner() {
-                (None, other) => other.await,
-                (bytes, _) => bytes,
-            },
+        let [first, second] = self.couriers_of(hash)?;
+        let was_overtaken = self.overtaken_courier.lock().as_ref() == Some(&first);
+        let head_start =
+            if was_overtaken { Duration::ZERO } else { FIRST_COURIER_TIME + self.way_to_leader() };
+        let (mut of_first, of_second) =
+            (pin!(self.ask_courier(hash, &first)), pin!(self.ask_courier(hash, &second)));
+        let earlier = match timeout(head_start, &mut of_first).await {
+            Ok(bytes) => Either::Left((bytes, of_second)),
+            Err(_) => select(of_first, of_second).await,
+        };
+        match earlier {
+            Either::Left((None, other)) | Either::Right((None, other)) => other.await,
+            Either::Left((bytes, _)) => {
+                self.overtaken_courier.lock().take_if(|courier| *courier == first);
+                bytes
+            }
+            Either::Right((bytes, _)) => {
+                *self.overtaken_courier.lock() = Some(first.clone());
+                bytes
+            }
         }
     }
 
-    async fn ask_courier(&self, hash: Hash, turn: usize) -> Option<Bytes> {
-        let courier = {
-            let couriers = self.couriers.lock();
-            let first = if self.round_trip().is_long() { 0 } else { usize::from(hash.0[0]) };
-            couriers.get((first + turn).checked_rem(couriers.len())?)?.clone()
-        };
-        if self.own.as_ref().is_some_and(|(own, _)| *own == courier) {
+    fn couriers_of(&self, hash: Hash) -> Option<[String; 2]> {
+        let first = if self.round_trip().is_long() { 0 } else { usize::from(hash.0[0]) };
+        let couriers = self.couriers.lock();
+        (!couriers.is_empty()).then(|| [first, first + 1].map(|at| couriers[at % couriers.len()].clone()))
+    }
+
+    async fn ask_courier(&self, hash: Hash, courier: &str) -> Option<Bytes> {
+        if self.own.as_ref().is_some_and(|(own, _)| own == courier) {
             return self.answer(hash).await.ok();
         }
-        match self.ask(&Address::Tcp(courier), &PeerRequest::Answer(hash), COURIER_TIME).await {
+        match self.ask(&Address::Tcp(courier.to_owned()), &PeerRequest::Answer(hash), COURIER_TIME).await {
             Ok(PeerResponse::Answer(bytes)) if Hash::of(&bytes) == hash => Some(bytes),
             _ => None,
         }

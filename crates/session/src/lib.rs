@@ -115,6 +115,7 @@ pub struct Session {
     layouts: Recent<Arc<Layout>, LAYOUTS_KEPT>,
     answers: Recent<Bytes, ANSWERS_KEPT>,
     couriers: Mutex<Vec<String>>,
+    overtaken_courier: Mutex<Option<String>>,
     /// How many hosts the largest of this host's rosters has.
     pub roster_size: Mutex<usize>,
     /// Tells that this host, as a courier, has kept the answer to a call of its own.
@@ -173,6 +174,7 @@ impl Session {
             layouts: Recent::default(),
             answers: Recent::default(),
             couriers: Mutex::default(),
+            overtaken_courier: Mutex::default(),
             roster_size: Mutex::default(),
             answer_kept: Default::default(),
             trouble: Mutex::default(),

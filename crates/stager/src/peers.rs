@@ -143,6 +143,7 @@ impl Neighbours for PeersOfTransfer {
     fn note_complete(&self, time: PullTime, hindsight: Option<Hindsight>) {
         *self.peers.last_pull.lock() = Some(time);
         if let Some(hindsight) = hindsight {
+            self.peers.keep.sick.lock().clone_from(&hindsight.sick);
             *self.peers.hindsight.lock() = hindsight;
         }
     }

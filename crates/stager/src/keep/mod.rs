@@ -148,6 +148,8 @@ pub(crate) struct Keep {
     /// The last layout that this host, or one that asked it, has read whole. Only its bases are taken from stores unasked.
     read_whole: Mutex<Option<Hash>>,
     upkeep: watch::Sender<()>,
+    /// The keepers that this host's last transfer has found sick.
+    pub sick: Mutex<Vec<String>>,
 }
 
 impl Keep {
@@ -168,6 +170,7 @@ impl Keep {
             more_bases_ahead: Semaphore::new(MAX_BASES_AHEAD - BASES_AHEAD),
             profiles_since: Instant::now().into(),
             table_changed: Notify::new(),
+            sick: Mutex::default(),
             workshop,
             room,
             table,

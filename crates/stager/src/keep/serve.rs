@@ -278,7 +278,10 @@ impl Keep {
         if !is_here() {
             let _reserved = self.reserve_base(&job).ok_or(Miss::Declined)?;
             let (table, order) = (self.table(), job.order());
+            // A sync waits for this, and a sick neighbour would be slow even to say that it lacks the extent.
+            let sick = self.sick.lock().clone();
             let neighbours = self.neighbours(&table, job.extent.index).into_iter();
+            let neighbours = neighbours.filter(|host| !sick.iter().any(|sick| sick == host));
             let neighbours =
                 Vec::from_iter(neighbours.map(|address| Source::optional(Tier::Keeper, address)));
             let mut fetch = Fetch::parcel(&self.session, &job.goal, &order, neighbours);

@@ -24,7 +24,7 @@ const FADES_BY_ONE_IN: u32 = 16;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Hindsight {
     /// The keepers whose seconds were quicker in the last transfer.
-    sick: Vec<String>,
+    pub sick: Vec<String>,
     /// What a second took that was no quicker, for whole versions and for patches. It fades, and sooner if transfers are short.
     in_vain: [Duration; 2],
 }

@@ -173,6 +173,23 @@ fn a_sick_far_keeper_is_left_in_every_sync_and_taken_back_once_it_is_well() {
     }
 }
 
+/// It is also the site's courier, and a neighbour that keepers ask before they fetch a whole extent.
+#[test]
+fn a_far_host_that_was_sick_in_the_last_sync_is_waited_for_only_as_a_keeper() {
+    run_fleet(far_away(4, 1), 5, async |fleet| {
+        fleet.warm(0..4).await;
+        world().geography.set_rate(fleet.machine(0), Some(4000));
+        for _ in 0..2 {
+            fleet.sync(0.2, 1..4).await;
+        }
+        for (share, limit_ms) in [(0.2, 1500), (1.0, 3000)] {
+            let took = fleet.sync(share, 1..4).await.into_iter().max().unwrap();
+            println!("{share} changed: {took:?}");
+            crate::absences::check_time(took, Duration::from_millis(limit_ms), "a neighbour's sync");
+        }
+    });
+}
+
 #[test]
 fn twins_that_sleep_cost_a_far_host_no_round_trips() {
     let mut plan = far_away(4, 1);
