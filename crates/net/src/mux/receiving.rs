@@ -268,7 +268,11 @@ impl State {
                 self.receiver.frames += 1;
                 self.receiver.crowded_frames += u64::from(is_crowded);
             }
-            (Frame::Open { .. }, None, false) if is_full => self.sender.note(id, Frame::Cancel),
+            (Frame::Open { .. }, None, false) if is_full => {
+                // Its streams may hang for long, and the client's next calls must not depend on them.
+                self.sender.note(0, Frame::Dismiss);
+                self.sender.note(id, Frame::Cancel);
+            }
             (Frame::Open { rank, window_kib }, None, false) => {
                 let outflow = Outflow::of_answers(rank, usize::from(window_kib) << 10);
                 self.streams

@@ -174,10 +174,17 @@ impl State {
         outflow.credit >= MIN_SLICE_BYTES && (self.is_clear() || may_queue)
     }
 
-    /// Has a stream woken when the socket has room.
+    /// Has a stream woken when it may write, if it waits for the socket and not for credit or for its own queue.
     pub(super) fn await_room(&mut self, id: u32) {
-        if !self.is_clear() {
+        let outflow = &self.streams[&id].outflow;
+        if !self.is_clear() && outflow.credit >= MIN_SLICE_BYTES && outflow.queue.is_empty() {
             self.sender.waiting.insert(id);
+        }
+    }
+
+    fn wake_the_waiting(&mut self) {
+        for id in std::mem::take(&mut self.sender.waiting) {
+            self.streams.get_mut(&id).into_iter().for_each(|slot| wake(&mut slot.outflow.writer));
         }
     }
 
@@ -220,6 +227,8 @@ impl State {
             outflow.queue.push_back(body.concat());
             outflow.queued_bytes += count;
             self.sender.queued.insert(id);
+            // The queues may never be empty again, so a stream that waited alone must join them.
+            self.wake_the_waiting();
         }
         Ok(count)
     }
@@ -294,9 +303,7 @@ impl State {
         if self.sender.are_notes_due {
             return self.send_notes(&[], false).map(|()| true);
         }
-        for id in std::mem::take(&mut self.sender.waiting) {
-            self.streams.get_mut(&id).into_iter().for_each(|slot| wake(&mut slot.outflow.writer));
-        }
+        self.wake_the_waiting();
         Ok(false)
     }
 

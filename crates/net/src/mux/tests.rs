@@ -1,6 +1,12 @@
 //! One end of a shared connection, against a peer that writes and reads its frames one by one.
 
-use std::future::poll_fn;
+use std::{
+    future::poll_fn,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    task::Wake,
+};
+
+use tokio::io::Interest;
 
 use super::{frame::MAX_BODY_BYTES, receiving::FIRST_WINDOW_BYTES, *};
 use crate::{Link, testing::remote_pair};
@@ -56,6 +62,7 @@ async fn a_stream_past_the_limit_is_cancelled() {
     tokio::spawn(hoard(wire));
     let opens = Vec::from_iter((0..=MAX_STREAMS as u32).map(|id| OPEN.encode(id)));
     peer.write(opens.as_flattened(), &Frame::Ping.encode(0), None).await.unwrap();
+    assert_eq!(read_frame(&mut peer).await, (0, Frame::Dismiss));
     assert_eq!(read_frame(&mut peer).await, (MAX_STREAMS as u32, Frame::Cancel));
     assert_eq!(read_frame(&mut peer).await, (0, Frame::Pong));
 }
@@ -99,6 +106,48 @@ async fn what_queues_leaves_by_rank_and_a_cancel_takes_it_back() {
         }
     }
     assert_eq!(order, [(3, true), (2, true), (0, false)]);
+}
+
+/// Fills a client's socket from one stream that is alone, and whose peer has granted all that it needs.
+fn fill(mux: &Arc<Mux>) -> CallStream {
+    let stream = open(mux, Load::whole(1 << 20)).unwrap();
+    mux.state.lock().slot(1).outflow.grant(1 << 30);
+    while stream.try_write(&[io::IoSlice::new(&[0; 60_000])], None).is_ok() {}
+    stream
+}
+
+#[derive(Default)]
+struct Woken(AtomicBool);
+
+impl Wake for Woken {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+#[tokio::test]
+async fn a_stream_that_waited_alone_joins_the_queue_that_another_begins() {
+    let ((mux, _peer), woken) = (client(), Arc::<Woken>::default());
+    let (mut first, waker) = (fill(&mux), Waker::from(woken.clone()));
+    assert!(first.poll_ready(&mut Context::from_waker(&waker), Interest::WRITABLE, 0).is_pending());
+    let (bulk, bytes) = (open(&mux, Load::BACKGROUND).unwrap(), [io::IoSlice::new(&[0; 60_000])]);
+    bulk.try_write(&bytes, None).unwrap();
+    assert!(woken.0.load(Relaxed));
+    first.try_write(&bytes, None).unwrap();
+}
+
+#[tokio::test]
+async fn a_stream_without_credit_takes_no_life_from_the_others() {
+    let (mux, mut peer) = client();
+    let (busy, mut unread) = (fill(&mux), open(&mux, Load::MESSAGES).unwrap());
+    let write = |stream: &CallStream| stream.try_write(&[io::IoSlice::new(&[0; 60_000])], None).is_ok();
+    // The busy stream always has a queue, and goes on until the other's bytes are far behind.
+    for _ in 0..2000 {
+        while write(&busy) || write(&unread) {}
+        _ = unread.poll_ready(&mut Context::from_waker(Waker::noop()), Interest::WRITABLE, 0);
+        read_frame(&mut peer).await;
+    }
+    assert_eq!(unread.queued_bytes().unwrap().1, 0);
 }
 
 #[tokio::test]

@@ -185,6 +185,21 @@ async fn a_connection_that_has_ended_or_was_dismissed_is_replaced() {
 }
 
 #[tokio::test]
+async fn calls_that_hang_at_the_server_shut_no_later_one_out() {
+    let (mut calls, mut hung) = (Calls::new(Transport::Tcp).await, Vec::new());
+    for _ in 0..3 * MAX_CALLS {
+        let address = calls.rig.listener.address();
+        let mut client = calls.rig.client.call(&address, Lane::Data, Load::MESSAGES, LONG).await.unwrap();
+        client.send(&7).await.unwrap();
+        tokio::select! {
+            server = calls.calls.recv() => hung.push(server),
+            () = client.closed() => {}
+        }
+    }
+    assert_eq!((hung.len(), calls.handshakes()), (3 * MAX_CALLS - 1, 2));
+}
+
+#[tokio::test]
 async fn only_heavy_calls_and_crowds_get_more_connections() {
     let (mut calls, mut open) = (Calls::new(Transport::Tcp).await, Vec::new());
     for _ in 0..=MAX_CALLS {
