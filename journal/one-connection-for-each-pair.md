@@ -94,8 +94,16 @@ The handshakes have nearly gone. But **the sync is no shorter with stalls of 0.6
 - A test of a rescue's placement failed, since the rescue now continued the version's chains and placed nothing. It now rescues without deltas.
 - A wait for a drain slept for an eighth of its time so far. The simulation's links had never had anything to drain, and at zero that held its clock still.
 
+## An independent check
+
+A model that hadn't written this ran it on real processes in namespaces, with and without TLS, on an overloaded machine. The leader was paused, killed, rebooted, cut off, and had only its open connections black-holed. Every read was exact.
+Descriptors and memory were level over 30 syncs, 1,500 threads called at once, and forked children left their parent's connections alone. A killed reader's hold ended, and those of a paused, a reset and a cut-off one stayed.
+It found [a stream that waits behind a later one](bugs/stream-waits-behind-a-later-one.md), and [a connection that hung calls fill](bugs/hung-calls-fill-a-connection-for-good.md).
+With stores on links of 10 Mbit/s, a read of 512 KiB took 0.2 s alone and 3 s beside one of 32 MiB. Release 0.6 took 0.3 s and 3.5 s.
+
+The scenario of readers that are paused in mid-transfer counted the stores' sockets, which now stay open. It counts the calls that the stores log as given up, and waits to see that count rise.
+
 ## Open
 
 - The simulation's `disks_that_cannot_keep_up_slow_every_publish_and_stop_none` fails on streams. One of its paced syncs takes 43.7 s beside others of 14 to 17 s, and the pacing then ends. It isn't traced, so either the streams or the pacing may be at fault.
 - The stories of the thin site and of the sick far keeper each missed a limit on one intermediate commit, by 1.8% and 0.8%, and passed on a later one without a fix. A keepalive now takes 12 bytes and not 4, which may count on a thin link.
-- The scenario of readers that are paused in mid-transfer counts the stores' sockets, to show that a healthy reader didn't wait until they hung up. A store now ends only the stream, so that count shows nothing.

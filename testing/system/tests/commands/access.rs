@@ -9,7 +9,7 @@ use std::{
 
 use crate::common::{
     Cluster, Process, WAIT, assert_error, eventually, free_addresses,
-    raw::{ask_catalog, ask_data, connect, doors, heartbeat, opening},
+    raw::{Door, ask_catalog, ask_data, connect, doors, heartbeat, opening},
     tensors::{check_fetch, cut, publish, small_model},
 };
 use reshard_base::{Hash, NodeId, Result, wire::decode};
@@ -27,6 +27,11 @@ use reshard_wire::{
 };
 
 const LANES: [Lane; 3] = [Lane::Raft, Lane::Catalog, Lane::Data];
+
+/// A node's port, in both ways.
+fn ports(address: &str) -> [Door; 2] {
+    [false, true].map(|is_shared| Door { address: Address::Tcp(address.into()), is_shared })
+}
 
 /// Sends a request with no handshake, and returns all that comes back.
 fn barge_in(mut stream: impl Read + Write) -> Vec<u8> {
@@ -74,7 +79,9 @@ async fn no_door_opens_without_a_live_credential() {
     cluster.nodes.iter().for_each(crate::common::Node::kill);
     let _node = cluster.restart_node(3);
     eventually("it listens", || TcpStream::connect(&cluster.nodes[3].address).is_ok());
-    assert_error(connect(revoked, &doors(&cluster)[6], Lane::Data).await, Denied, &["revoked"]);
+    for door in &ports(&cluster.nodes[3].address) {
+        assert_error(connect(revoked, door, Lane::Data).await, Denied, &["revoked"]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -225,13 +232,13 @@ async fn past_a_limit_a_node_refuses_and_allocates_little() {
         ),
         (CatalogRequest::Receipt(Receipt { publish, rank: 0, extents: vec![], closing }), MAX_META_BYTES),
     ] {
-        let answer = ask_catalog(url, &Address::Tcp(leader.address.clone()), &request).await;
-        assert_error(answer, InvalidArgument, &[&limit.to_string()]);
+        for door in &ports(&leader.address) {
+            assert_error(ask_catalog(url, door, &request).await, InvalidArgument, &[&limit.to_string()]);
+        }
     }
 
     let extent = info.manifest.extents[0];
     let holder = &info.manifest.stores[extent.holders[0] as usize];
-    let door = Address::Tcp(holder.address.clone());
     let name =
         ParcelName { digest: extent.digest, demand: Hash::default(), order: Hash::default(), index: 0 };
     let put = |len| {
@@ -250,9 +257,6 @@ async fn past_a_limit_a_node_refuses_and_allocates_little() {
             insists: false,
         }
     };
-    for request in [put(MAX_EXTENT_BYTES as u32 + 1), put(u32::MAX)] {
-        assert_error(ask_data(url, &door, &request).await, InvalidArgument, &[]);
-    }
     let ask = PeerRequest::Ask(Ask {
         tier: Tier::Store,
         is_optional: false,
@@ -269,7 +273,12 @@ async fn past_a_limit_a_node_refuses_and_allocates_little() {
             form: Form::Packed(name, Gather::of_range(0..u32::MAX)),
         }]),
     });
-    assert_error(ask_data(url, &door, &ask).await, InvalidArgument, &[]);
+    for door in &ports(&holder.address) {
+        for request in [put(MAX_EXTENT_BYTES as u32 + 1), put(u32::MAX)] {
+            assert_error(ask_data(url, door, &request).await, InvalidArgument, &[]);
+        }
+        assert_error(ask_data(url, door, &ask).await, InvalidArgument, &[]);
+    }
 
     // Frames that are announced and never sent.
     let mut waiting = Vec::new();

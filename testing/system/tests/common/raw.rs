@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use reshard_base::{NodeId, Result};
 use reshard_client::{DType, Shard};
-use reshard_net::{Address, Connection, Endpoint, Lane};
+use reshard_net::{Address, Connection, Endpoint, Lane, Load};
 use reshard_plan::Declaration;
 use reshard_session::{CatalogCall, Errand, call_voter};
 use reshard_wire::{
@@ -14,22 +14,42 @@ use reshard_wire::{
 
 use super::{Cluster, Node, WAIT};
 
-/// Each node's port and socket.
-pub fn doors(cluster: &Cluster) -> Vec<Address> {
-    let both = |node: &Node| [Address::Tcp(node.address.clone()), Address::Unix(node.socket.clone())];
-    cluster.nodes.iter().flat_map(both).collect()
+/// A message of no length.
+const KEEPALIVE: [u8; 4] = [0; 4];
+
+/// A way into a node.
+pub struct Door {
+    pub address: Address,
+    /// Whether requests come as streams of a shared connection.
+    pub is_shared: bool,
 }
 
-pub async fn connect(url: &str, door: &Address, lane: Lane) -> Result<Connection> {
-    Endpoint::new(&url.parse()?)?.connect(door, lane, WAIT).await
+/// Each node's port, in both ways, and its socket.
+pub fn doors(cluster: &Cluster) -> Vec<Door> {
+    let all = |node: &Node| {
+        let (port, socket) = (Address::Tcp(node.address.clone()), Address::Unix(node.socket.clone()));
+        [(port.clone(), false), (port, true), (socket, false)]
+    };
+    cluster.nodes.iter().flat_map(all).map(|(address, is_shared)| Door { address, is_shared }).collect()
 }
 
-pub async fn ask_catalog(url: &str, door: &Address, request: &CatalogRequest) -> Result<CatalogResponse> {
+/// A stream is its connection's second, since the credential must hold for each. Raft has no streams.
+pub async fn connect(url: &str, door: &Door, lane: Lane) -> Result<Connection> {
+    let endpoint = Endpoint::new(&url.parse()?)?;
+    if !door.is_shared || lane == Lane::Raft {
+        return endpoint.connect(&door.address, lane, WAIT).await;
+    }
+    let call = || endpoint.call(&door.address, lane, Load::MESSAGES, WAIT);
+    call().await?.send_payload(&KEEPALIVE).await?;
+    call().await
+}
+
+pub async fn ask_catalog(url: &str, door: &Door, request: &CatalogRequest) -> Result<CatalogResponse> {
     let call = CatalogCall::new(Default::default(), Errand::Ask(Cow::Borrowed(request)));
     call_voter(connect(url, door, Lane::Catalog).await?, &call).await?.response
 }
 
-pub async fn ask_data<R: Request>(url: &str, door: &Address, request: &R) -> Result<R::Response> {
+pub async fn ask_data<R: Request>(url: &str, door: &Door, request: &R) -> Result<R::Response> {
     connect(url, door, Lane::Data).await?.call(&request.envelope()).await?
 }
 

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use reshard_base::timing::PEER_PATIENCE;
 use reshard_client::Selector;
+use reshard_kit::Cluster;
 use tokio::time::sleep;
 
 use crate::{
@@ -179,7 +181,9 @@ async fn a_host_that_reads_whole_on_its_own_receives_only_its_demand() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn readers_that_are_paused_in_mid_transfer_keep_nothing_that_another_needs() {
-    let (rig, model) = (Rig::launch(&[BOTH, STORE], &[]).await, sized(1, 256 * MIB));
+    let mut spec = spec(&[BOTH, STORE], &[]);
+    spec.program.splice(..0, ["env", "RESHARD_LOG=info,reshard_node::server=debug"].map(Into::into));
+    let (rig, model) = (Rig::on(Cluster::launch(spec, WAIT).await.unwrap(), 2).await, sized(1, 256 * MIB));
     rig.publish(&model).await.unwrap();
     let freeze = (0..8).map(|_| {
         let view = shards(&cut(&model, &[(0, 1), (0, 2)]));
@@ -192,14 +196,18 @@ async fn readers_that_are_paused_in_mid_transfer_keep_nothing_that_another_needs
         })
     });
     let frozen = join_all(freeze).await;
-    let sockets = || (0..2).map(|host| open_files(&rig, host)).sum::<usize>();
-    let before = sockets();
+    let before = calls_given_up(&rig);
     check_fetch(&rig.store, MODEL, Selector::Latest, &cut(&model, &[(0, 64), (0, 2)])).await;
-    // The stores hang up on a paused reader in the end. The healthy one must not have had to wait for that.
-    assert!(sockets() + 8 > before, "{} open files of {before}", sockets());
+    // The stores give a paused reader's calls up in the end. The healthy one must not have had to wait for that.
+    assert!(calls_given_up(&rig) < before + 8, "{} calls, after {before}", calls_given_up(&rig));
+    until("the stores give the paused readers up", async || calls_given_up(&rig) >= 8).await;
     frozen.into_iter().for_each(|(runtime, ())| runtime.shutdown_background());
 }
 
-fn open_files(rig: &Rig, host: usize) -> usize {
-    std::fs::read_dir(format!("/proc/{}/fd", rig.pid(host).unwrap())).unwrap().count()
+fn calls_given_up(rig: &Rig) -> usize {
+    let log = |host| std::fs::read_to_string(rig.log(host)).unwrap();
+    ["host0", "host1"]
+        .map(|host| log(host).matches(&format!("silent for {PEER_PATIENCE:.1?}")).count())
+        .iter()
+        .sum()
 }

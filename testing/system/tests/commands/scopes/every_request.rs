@@ -8,7 +8,7 @@ use reshard_base::{
     wire::{decode, encode},
 };
 use reshard_client::{Durability, ErrorKind::*, Selector, WriterOptions};
-use reshard_net::{Address, Endpoint, Lane, Url};
+use reshard_net::{Endpoint, Lane, Url};
 use reshard_plan::{Demand, Gather};
 use reshard_session::{CatalogCall, Errand, Session, Signed, call_voter};
 use reshard_wire::{
@@ -27,7 +27,7 @@ use serde::Serialize;
 use super::{OTHER, OWN, SECRET, issue};
 use crate::common::{
     Cluster, Home, WAIT, assert_error,
-    raw::{ask_catalog, ask_data, connect, doors, heartbeat, opening},
+    raw::{Door, ask_catalog, ask_data, connect, doors, heartbeat, opening},
     tensors::{Model, check_fetch, cut, publish, random_model, shards, small_model, sources},
 };
 
@@ -413,7 +413,7 @@ fn judge<T: Debug>(request: &impl Debug, gets: Gets, outcome: &Result<T>) {
 }
 
 /// Sends a request to one door, plainly and as one that is to be passed on. A node that doesn't lead may name the leader.
-async fn try_catalog(url: &str, door: &Address, leader: &str, request: &CatalogRequest) {
+async fn try_catalog(url: &str, door: &Door, leader: &str, request: &CatalogRequest) {
     let signed = Signed::new(&Endpoint::new(&url.parse().unwrap()).unwrap(), request);
     let call = CatalogCall::new(Default::default(), Errand::Around { leader: leader.into(), signed });
     let passed_on = call_voter(connect(url, door, Lane::Catalog).await.unwrap(), &call).await.unwrap();
@@ -521,7 +521,7 @@ async fn try_everything(cluster: &Cluster, url: &str, known: &Known) {
     }
 }
 
-async fn try_node<R>(url: &str, door: &Address, request: &R, gets: Gets) -> Result<R::Response>
+async fn try_node<R>(url: &str, door: &Door, request: &R, gets: Gets) -> Result<R::Response>
 where
     R: Request<Response: Debug> + Debug,
 {
@@ -535,7 +535,7 @@ where
     outcome
 }
 
-async fn try_a_voters_errands(url: &str, door: &Address) {
+async fn try_a_voters_errands(url: &str, door: &Door) {
     let mut raft = connect(url, door, Lane::Raft).await.unwrap();
     let mut refusal = vec![0; raft.recv::<u64>().await.unwrap() as usize];
     raft.read_payload(&mut refusal).await.unwrap();
@@ -544,7 +544,7 @@ async fn try_a_voters_errands(url: &str, door: &Address) {
     let signed = Signed::new(&Endpoint::new(&url.parse().unwrap()).unwrap(), &CatalogRequest::Ping);
     for errand in [
         Errand::PassedOn { by: "a:1".into(), from: "b:1".into(), signed },
-        Errand::AskNode { address: door.to_string(), request: Box::new(PeerRequest::Stats.into()) },
+        Errand::AskNode { address: door.address.to_string(), request: Box::new(PeerRequest::Stats.into()) },
     ] {
         let (connection, seen) = (connect(url, door, Lane::Catalog).await.unwrap(), Default::default());
         match call_voter(connection, &CatalogCall::new(seen, errand)).await.unwrap().response {

@@ -11,7 +11,7 @@ use super::{OTHER, OWN, SECRET, issue};
 use crate::common::{
     Cluster, Home, Process, WAIT, assert_error, eventually, free_addresses,
     http::{bearer, get},
-    raw::ask_data,
+    raw::{Door, ask_data},
     tensors::{
         assert_filled, check_fetch, cut, destinations, load, poisoned, publish, random_model, save, shards,
         small_model, sources,
@@ -148,6 +148,7 @@ async fn a_teams_own_stagers_relay_its_versions_and_take_no_part_in_anothers() {
     assert_eq!(admin.node_stats(&door, WAIT).await.unwrap().staged_bytes, 0);
     let hold =
         LocalRequest::Hold { model: OWN.into(), selector: Selector::Latest, waiter: None, is_own: false };
+    let door = Door { address: door, is_shared: false };
     assert_error(ask_data(&reader, &door, &hold).await, Unavailable, &["other models"]);
 
     eventually("the team sees its own hosts", || {
