@@ -17,6 +17,9 @@ One set had every stream that couldn't write, whether it lacked room or credit. 
 
 The set has only the streams that have credit and no queue. It is also woken whenever a stream queues bytes, since its members may then queue too, and take their turn by rank.
 
+The waking has a cost beside a sick far keeper, whose story allows 5 virtual seconds for a whole version. That took 4.1 s without it and takes 4.6 s with it.
+Before "Don't leave a far store whose answer waits behind its other bytes", it took 4.35 s and 5.03 s, and so failed. The difference isn't traced.
+
 ## Tests
 
 `a_stream_that_waited_alone_joins_the_queue_that_another_begins` and `a_stream_without_credit_takes_no_life_from_the_others`, in `crates/net/src/mux/tests.rs`.
