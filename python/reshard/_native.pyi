@@ -34,6 +34,7 @@ __all__ = [
     "refuse_mapped_twice",
     "refuse_overlap",
     "shut_down",
+    "trim_heap",
 ]
 
 _T = TypeVar("_T")

@@ -8,7 +8,6 @@ import transformers
 from conftest import COMMAND
 
 from reshard import InvalidArgument
-from reshard._torch.quantising.scheme import PRESETS
 from reshard.torch import Publisher
 
 from .families import build, under_fsdp
@@ -38,7 +37,7 @@ def _publish_before_and_after(store, model, quantize):
         publisher.publish(step=2)
 
 
-@pytest.mark.parametrize("quantize", [None, PRESETS["fp8-block"]])
+@pytest.mark.parametrize("quantize", [None, "fp8-channel"])
 def test_a_config_that_changes_after_the_publisher_was_made_is_followed(ranks, model, tmp_path, quantize):
     ranks.run(_publish_before_and_after, model, quantize)
     assert_exports_the_configs_of(with_other_tokens(build("llama", 1)), model, tmp_path)
