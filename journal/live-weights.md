@@ -70,6 +70,21 @@ The new code was built without link-time optimisation, and before the reader's s
 - **Experts on CPUs are transposed in blocks of 32 rows, and the reader sums those an element at a time.** A reader alone took 0.22 CPU-s for each GB of plain views. For transposed ones it took 1.1 in the 0.6 wheel, and 7 in the build above,
   which doesn't inline a copy of two bytes. That accounts for the mixture's pause and CPU time. A kernel that joins four columns into a word is the next step.
 
+### On a quiet machine
+
+Wheels of 0.6 and of 73f7f3ac ran in turn, three times each, on 32 AMD EPYC cores: `live_weights.py ENGINE --model 1g --rounds 4 --unchecked`. So no cold start was compared in these runs. Each cell has the range of the three.
+
+| A Llama of 981 MB, 2% changed | vLLM, 0.6 | vLLM, live | SGLang, 0.6 | SGLang, live |
+|---|---|---|---|---|
+| Pause, ms | 51 to 58 | 29 to 32 | 138 to 143 | 32 to 34 |
+| The worst pause, ms | 78 | 34 | 160 | 39 |
+| Staging, ms | 201 to 203 | 115 to 123 | 201 to 215 | 112 to 117 |
+| CPU-s for an update | 0.78 to 0.84 | 0.51 to 0.54 | 0.94 to 1.06 | 0.44 to 0.48 |
+| Extra memory, MB | 1,094 to 1,392 | 267 to 273 | 1,058 to 1,082 | 240 to 248 |
+| First pause, s | 0.22 to 0.30 | 3.4 to 3.5 | 0.14 to 0.20 | 3.5 to 3.7 |
+
+**Both engines miss the memory goal of 149 MB here.** vLLM's 109 MB above was with five cores, so the rest may be the allocator's memory for each thread. That isn't traced. The first pause is 12 to 26 times as long, which is the largest cost of the design.
+
 ## In SGLang
 
 Each rank learns by itself, since a pipeline's stages get their calls one after the other. A rank that fails keeps its buffers while the others patch. Blackwell's packed scales needed no code: they are computed, and so replayed.

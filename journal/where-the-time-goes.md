@@ -72,3 +72,28 @@ Release 0.6 and f530bdfb ran in turn, three times each, on 32 cores with the sto
 | `columns` | 1.85 to 2.08 | 2.13 to 2.62 |
 
 The machine's host took twice as much time from the rebuilt runs, so `bulk` ran again on a quieter one: 1.20 to 1.95 s against 1.18 to 1.24 s, with equal processor time. `columns` didn't run again, so a loss there isn't ruled out.
+
+## With the fused loops and shared connections
+
+### On one machine
+
+Release 0.6 and 725e7a08 ran in turn, three times each, on 32 AMD EPYC cores with every byte checked (`bench/scripts/phases.py`). Each figure is one run's median, in ms.
+The machine's host took 75 s and 429 s of processor time from the first and the third run of the new code, and under 6 s from each other run. So only the middle figure is a fair one.
+
+| Workload | Phase | 0.6 | New |
+|---|---|---|---|
+| `real-ranks` at 2%, with TLS, in memory | Sync | 208, 198, 197 | 238, **188**, 280 |
+| | Block | 81, 76, 76 | 92, **69**, 119 |
+| | Pause | 56, 52, 53 | 30, **31**, 37 |
+| `bulk` with TLS, in memory | Sync | 1,716, 1,132, 1,102 | 1,198, **775**, 1,760 |
+| | Pause | 576, 627, 608 | 225, **195**, 329 |
+| `columns`, versions 2 to 4 | Sync | 2,295, 2,377, 2,297 | 2,325, **2,450**, 2,811 |
+| `small-version` | Sync | 8.6, 8.6, 7.7 | 7.8, **8.4**, 8.6 |
+| The same on three stores, with no stagers | Sync | 7.4, 6.8, 6.4 | 6.7, **6.7**, 7.7 |
+
+The pause has reached its goal of 0.6. The block, at 0.9, and the sparse sync, at 0.95, have not, and `bulk` is at 0.7 where 0.45 is wanted. `columns` has gained nothing in its first versions, and its stagers take 13% more processor time.
+
+### The question for 96 machines
+
+The slowest trainer's compare and the slowest reader's pause were 3.9 s of a sync of 4.1 s, on full cores that the stores shared. Both loops are now fused, saving is put off, and all calls share connections.
+How much of that reaches the slowest of 96 hosts, and do the shared connections cost the first version anything on real links? One machine can't hold the arrays, and has no tail.
