@@ -38,7 +38,9 @@ fn example(piece: usize, period: usize, is_woven: bool) -> Vec<u8> {
         let other = if other.stencil(&LAYOUT, extent).is_some() { &other } else { &*PLAN };
         let (weave, mut all) = (Weave::of(&LAYOUT, &[&PLAN, other, other], extent).unwrap(), Vec::new());
         let cuts = cutter.cut_all(&Vec::from_iter(&weave.strands), &mut all).unwrap();
-        input.extend(weave.looms[0].cut(&Vec::from_iter(weave.looms[0].strands().map(|it| &all[cuts[it].clone()]))));
+        input.extend(
+            weave.looms[0].cut(&Vec::from_iter(weave.looms[0].strands().map(|it| &all[cuts[it].clone()]))),
+        );
     } else {
         cutter.cut(PATCHING.stencil(piece), &mut input).unwrap();
     }
@@ -47,7 +49,8 @@ fn example(piece: usize, period: usize, is_woven: bool) -> Vec<u8> {
 
 /// These periods give lists, a layer, a layer with a list, and several layers.
 fn examples() -> impl Iterator<Item = Vec<u8>> {
-    let cases = (0..PATCHING.extents().len()).flat_map(|piece| [201, 20, 17, 3].map(|period| (piece, period)));
+    let cases =
+        (0..PATCHING.extents().len()).flat_map(|piece| [201, 20, 17, 3].map(|period| (piece, period)));
     cases.flat_map(|(piece, period)| [false, true].map(|is_woven| example(piece, period, is_woven)))
 }
 
