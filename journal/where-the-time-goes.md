@@ -97,3 +97,20 @@ The pause has reached its goal of 0.6. The block, at 0.9, and the sparse sync, a
 
 The slowest trainer's compare and the slowest reader's pause were 3.9 s of a sync of 4.1 s, on full cores that the stores shared. Both loops are now fused, saving is put off, and all calls share connections.
 How much of that reaches the slowest of 96 hosts, and do the shared connections cost the first version anything on real links? One machine can't hold the arrays, and has no tail.
+
+Wheels of 694d1db4 and of 0.6 ran once each, in that order, on the same 96 VMs of 4 cores. The median link carried 133 MB/s, so its limits are 1.0 s at 2% and 66 s for the first version, without the pause. The readers checked 5.6 and 3.9 TB, with no wrong byte.
+
+| | 0.6 | New |
+|---|---|---|
+| 2%, six syncs: median and range, s | 3.7 (3.45 to 4.07) | 3.3 (3.16 to 3.67) |
+| The slowest block, s | 1.3 to 2.1 | 1.3 to 1.8 |
+| The slowest pause, s | 1.2 to 1.5 | 0.6 to 0.8 |
+| From the commit to the last reader, s | 1.4 to 2.1 | 1.5 to 1.6 |
+| Median CPU-s of writers, stores, stagers and readers | 58, 82, 130, 155 | 49, 70, 117, 130 |
+| 10%, two syncs, and 30%, one, s | Not run | 6.8, 6.4 and 11.5 |
+| First version, s | 87.8 | 79.2 |
+| Its block, s, and its stagers' CPU-s | 0.54, 1,983 | **3.1, 3,696** |
+
+- **A sync of 2% is a tenth shorter, and still over three times its limit.** The pause has halved, but staging now ends later after the commit, which takes back much of that. The slowest block has hardly moved.
+- **The first version costs stagers nearly twice the processor time, and blocks the trainer for longer.** Neither is traced. Stores still send 2.8 models.
+- An earlier pair of runs was lost: the first machine's report was too large for one fetch from all, and I gave the machines back before I saw that.
