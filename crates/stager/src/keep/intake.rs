@@ -55,6 +55,13 @@ fn form(may_be_whole: bool) -> Form {
 }
 
 impl Job {
+    /// Whether this fetch from the stores has failed so lately that it isn't made again.
+    pub(super) fn has_just_failed(&self, may_be_whole: bool) -> bool {
+        let (mut failures, fetch) = (self.kept.failures.lock(), (self.goal.base, self.state(), may_be_whole));
+        failures.retain(|(_, at)| at.elapsed() < FAILURE_STANDS);
+        failures.iter().any(|(failed, _)| *failed == fetch)
+    }
+
     /// Asks for the extent uncut, or for its deltas if the job has a base.
     pub(super) fn order(&self) -> Order {
         self.order_of(&form(self.goal.base.is_none()))
@@ -69,8 +76,7 @@ impl Keep {
     /// Fetches the job's extent from its stores, as deltas if the job has a base. The chain tells whether it has come.
     pub(super) async fn fetch_from_stores(self: &Arc<Self>, job: &Job, may_be_whole: bool) {
         let (failures, fetch) = (&job.kept.failures, (job.goal.base, job.state(), may_be_whole));
-        failures.lock().retain(|(_, at)| at.elapsed() < FAILURE_STANDS);
-        if failures.lock().iter().any(|(failed, _)| *failed == fetch) {
+        if job.has_just_failed(may_be_whole) {
             return;
         }
         let intake = self.intake(job, may_be_whole);

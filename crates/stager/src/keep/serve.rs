@@ -275,7 +275,8 @@ impl Keep {
         }
         let (job, _alone) = (job.between(None, job.state()), job.kept.basing.lock().await);
         let is_here = || job.kept.chain.lock().recipe(job.state()).is_some();
-        if !is_here() {
+        // All who waited for a failed crossing hear of it. Served late from a neighbour, they would wait for the next one too.
+        if !is_here() && !job.has_just_failed(true) {
             let _reserved = self.reserve_base(&job).ok_or(Miss::Declined)?;
             let (table, order) = (self.table(), job.order());
             // A sync waits for this, and a sick neighbour would be slow even to say that it lacks the extent.
