@@ -14,8 +14,8 @@ from ._errors import InvalidArgument
 ASK_TIMEOUT = 30.0  # For one answer from the catalog. It outlasts an election.
 TRANSFER_TIMEOUT = 600.0  # For moving a model, or for other ranks to catch up.
 
-# A number, a pin, `(n,)` for the first one newer than n, `(pin, n)` for the pin once it names another than n,
-# or None for the latest.
+# A number, a pin or "step:N", `(n,)` for the first one newer than n, `(pin, n)` for the pin once it names
+# another than n, or None for the latest.
 Selector = int | str | tuple[int] | tuple[str, int] | None
 
 
@@ -83,26 +83,25 @@ def selector(version: object, after: object = None, changed_from: object = None)
     if changed_from is not None:
         if not isinstance(version, str) or after is not None:
             raise InvalidArgument("changed_from= follows a pin, so give the pin's name, and no after=")
-        return _pin(version), natural("changed_from", changed_from)
+        _native.check_pin(pin := text("a pin's name", version))
+        return pin, natural("changed_from", changed_from)
     if after is not None:
         if version is not None:
             raise InvalidArgument("give a version or after=, not both")
         return (natural("after", after),)
-    if version is None:
-        return None
-    return _pin(version) if isinstance(version, str) else natural("version", version)
+    return None if version is None else named("version", version)
 
 
-def _pin(name: str) -> str:
-    """A name that no pin can have, such as "3", must not pass for a pin that isn't there."""
-    _native.check_pin(name := text("a pin's name", name))
-    return name
+def named(what: str, version: object) -> int | str:
+    """A name that no version can have, such as "3", must not pass for a pin that isn't there."""
+    if not isinstance(version, str):
+        return natural(what, version)
+    _native.check_version_name(text("a pin's name", version))
+    return version
 
 
 def assumed(version: object) -> int | str | None:
-    if version is None:
-        return None
-    return text("a pin's name", version) if isinstance(version, str) else natural("assume", version)
+    return None if version is None else named("assume", version)
 
 
 def read_timeout(timeout: object, which: Selector) -> float:

@@ -76,7 +76,7 @@ class Reader(Closing):
     ) -> int:
         """Fill the arrays with one version, and return its number. If it fails, they are as they were.
 
-        `version` is a number or a pin's name, and by default the latest. With `after`, it is a version above
+        `version` is a number, a pin or "step:N", and by default the latest. With `after`, it is one above
         that number, and the call waits for one, by default for ever. With a pin and `changed_from`, it waits
         in the same way until the pin names another version than that. Unless it names a number, a call leaves
         a version that can't be read for the one that has taken its place.

@@ -13,6 +13,7 @@ from ._arguments import (
     Selector,
     assumed,
     flag,
+    named,
     natural,
     read_timeout,
     refuse,
@@ -96,7 +97,10 @@ def connect(
 
 
 class Store(ClosingAfterCommits):
-    """A handle on a cluster, from `connect`. A pin's name works wherever a version's number does."""
+    """A handle on a cluster, from `connect`.
+
+    A pin's name works wherever a version's number does, and so does a training step, as in "step:60".
+    """
 
     def __init__(self, native: _native.Store, options: Mapping[str, Any]) -> None:
         self._native = native
@@ -278,7 +282,7 @@ class Store(ClosingAfterCommits):
 
         Args:
             model: The model's name.
-            version: A number, which needn't be committed yet, or a pin's name.
+            version: A number, which needn't be committed yet, or the name of a version that is.
             count: How many readers are enough. With `names`, the default is all of those.
             names: The readers to wait for. A name that is given twice stands for two readers.
             match: With `count`, a pattern for their whole names, with a shell's `*`, `?` and `[...]`.
@@ -376,19 +380,22 @@ class Store(ClosingAfterCommits):
         """Return the names of all models."""
         return self._native.models(seconds(timeout, ASK_TIMEOUT))
 
-    def wait_saved(self, model: str, version: int, *, timeout: float | None = None) -> None:
+    def wait_saved(self, model: str, version: int | str, *, timeout: float | None = None) -> None:
         """Wait until a committed version is saved. It raises `Lost` if the version never will be."""
-        limit = seconds(timeout, TRANSFER_TIMEOUT)
-        self._native.wait_saved(_model(model), natural("version", version), limit)
+        deadline = Deadline(timeout, TRANSFER_TIMEOUT)
+        self._native.wait_saved(_model(model), self._number(model, version, deadline), deadline.left())
 
     def archive(self, model: str, version: int | str | None = None, *, timeout: float | None = None) -> int:
         """Archive a version, or the latest, even if it isn't due. Return its number once that is done."""
         return self._native.archive(_model(model), selector(version), seconds(timeout, TRANSFER_TIMEOUT))
 
-    def wait_archived(self, model: str, version: int | None = None, *, timeout: float | None = None) -> None:
+    def wait_archived(
+        self, model: str, version: int | str | None = None, *, timeout: float | None = None
+    ) -> None:
         """Wait until a version is archived, or all that are due. One that was skipped raises `Conflict`."""
-        number = None if version is None else natural("version", version)
-        self._native.wait_archived(_model(model), number, seconds(timeout, TRANSFER_TIMEOUT))
+        deadline = Deadline(timeout, TRANSFER_TIMEOUT)
+        number = None if version is None else self._number(model, version, deadline)
+        self._native.wait_archived(_model(model), number, deadline.left())
 
     def pin(
         self, model: str, version: int | str, name: str, *, move: bool = False, timeout: float | None = None
@@ -397,7 +404,7 @@ class Store(ClosingAfterCommits):
 
         A name that is on another version is a `Conflict`. With `move`, it changes versions in one step.
         """
-        which = text("a pin's name", version) if isinstance(version, str) else natural("version", version)
+        which = named("version", version)
         name, limit = text("a pin's name", name), seconds(timeout, TRANSFER_TIMEOUT)
         self._native.pin(_model(model), which, name, flag("move", move), limit)
 

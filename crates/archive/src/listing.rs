@@ -20,6 +20,8 @@ pub enum Choice {
     Newest,
     /// The only one with this number.
     Number(u64),
+    /// The only one with this training step that hasn't been removed.
+    Step(i64),
     /// The one with this id.
     Id(String),
 }
@@ -123,6 +125,16 @@ impl Listing {
             ),
             Choice::Number(number) => {
                 (self.those(|it| it.number == *number).await?, format!("version {number}"))
+            }
+            Choice::Step(step) => {
+                let mut found = self.those(|_| true).await?;
+                found.retain(|it| it.manifest.step == Some(*step) && !self.is_removed(it));
+                if found.len() > 1 {
+                    let (url, choices) = (&self.url, Entry::choices(&found));
+                    let several = format!("several versions of model {model:?} in {url} have step {step}");
+                    return Err(Error::conflict(format!("{several}; {choices}")));
+                }
+                (found, format!("version with step {step}"))
             }
             Choice::Id(id) => {
                 (self.those(|it| it.id.to_string() == *id).await?, format!("version with the id {id:?}"))

@@ -123,6 +123,7 @@ impl Command {
             | Self::MarkedRemoved(_)
             | Self::FoundRemoved(_) => FeatureLevel::SECOND,
             Self::Change { change: Change::Claim { .. }, .. } => FeatureLevel::THIRD,
+            Self::Hold { selector: Selector::Step(_), .. } => FeatureLevel::THIRD,
             Self::Commit(commit) if commit.options.restored.is_some() => FeatureLevel::SECOND,
             _ => FeatureLevel::FIRST,
         }

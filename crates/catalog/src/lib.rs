@@ -30,6 +30,7 @@ mod reverts;
 mod saving;
 mod scopes;
 mod size;
+mod steps;
 mod stored;
 
 use reshard_wire::change::{Change, Warrants};
@@ -52,7 +53,7 @@ use reshard_wire::{
     ExtentId, FeatureLevel, HoldId, Manifest, ManifestEntry, ManifestStore, Place, Placed, PublishId,
     VersionState,
     launch::{ClaimId, LaunchId, Members},
-    limits::{check_name, check_pin},
+    limits::{check_name, check_stored_pin},
     message::Resolved,
 };
 
@@ -540,15 +541,15 @@ impl Catalog {
         let level = self.feature_level();
         match change {
             Change::Pin { model, version, name } => {
-                check_pin(&name)?;
+                check_stored_pin(&name)?;
                 self.edit_pin(&model, name, |model, name| model.pin(version, name, level).map(|()| None))?;
             }
             Change::MovePin { model, version, name } => {
-                check_pin(&name)?;
+                check_stored_pin(&name)?;
                 self.edit_pin(&model, name, |model, name| model.move_pin(version, name, level))?;
             }
             Change::BidForPin { model, version, name } => {
-                check_pin(&name)?;
+                check_stored_pin(&name)?;
                 self.edit_pin(&model, name, |model, name| model.bid_for_pin(version, name).map(|()| None))?;
             }
             Change::Unpin { model, name } => self.edit_pin(&model, name, |model, name| model.unpin(&name))?,

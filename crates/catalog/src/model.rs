@@ -97,6 +97,7 @@ impl Model {
             Selector::Changed(pin, from) => self.pinned_other_than(pin, *from).ok_or_else(|| {
                 Error::not_found(format!("pin {pin:?} of model {name:?} names no version but {from} yet"))
             })?,
+            Selector::Step(step) => self.of_step(*step)?,
             Selector::Latest if self.latest == 0 => {
                 return Err(Error::not_found(format!("model {name:?} has no version yet")));
             }
@@ -413,6 +414,7 @@ impl Model {
     }
 
     fn no_pin(&self, pin: &str) -> Error {
-        Error::not_found(format!("model {:?} has no pin {pin:?}", self.name))
+        let hint = if pin.starts_with("step") { "; a training step is written as step:60" } else { "" };
+        Error::not_found(format!("model {:?} has no pin {pin:?}{hint}", self.name))
     }
 }

@@ -72,9 +72,9 @@ pub fn parse_seconds(text: &str) -> Result<Duration> {
     Ok(Duration::try_from_secs_f64(seconds).unwrap_or(reshard_client::FOREVER))
 }
 
-/// Digits are a version's number, and anything else is a pin's name.
+/// A version's number, a pin's name, or `step:N`.
 pub fn parse_selector(text: &str) -> Result<Selector> {
-    Ok(text.parse().map_or_else(|_| Selector::Pin(text.to_owned()), Selector::Number))
+    text.parse()
 }
 
 /// A version that may be left out, given by position or, as `export` takes it, by a flag.

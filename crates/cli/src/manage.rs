@@ -48,7 +48,7 @@ pub async fn number(store: &Store, model: &str, selector: Selector, client: &Cli
 pub struct PinArgs {
     /// The model
     model: String,
-    /// A version's number, or another of its pins
+    /// A version's number, another of its pins, or step:N
     #[arg(value_parser = parse_selector)]
     version: Selector,
     /// The pin's name, which then works wherever a number does
@@ -88,7 +88,7 @@ pub async fn unpin(UnpinArgs { model, name, client }: UnpinArgs) -> Result<()> {
 pub struct RevertArgs {
     /// The model
     model: String,
-    /// The version to go back to: its number, or one of its pins
+    /// The version to go back to: its number, one of its pins, or step:N
     #[arg(value_parser = parse_selector)]
     version: Selector,
     #[command(flatten)]

@@ -48,7 +48,7 @@ pub struct ExportArgs {
     /// A path or s3://BUCKET/PREFIX. A name that ends in .safetensors gets one file, and any other a folder with an index
     #[arg(value_parser = Place::parser(&["s3://"]))]
     path: Place,
-    /// A version's number or a pin's name [default: the latest]
+    /// A version's number, a pin's name or step:N [default: the latest]
     #[arg(long, value_name = "N", value_parser = parse_selector)]
     version: Option<Selector>,
     /// The most tensor bytes in one of a folder's files, unless one tensor is larger [default: 5GB]

@@ -6,7 +6,7 @@ use futures::future::OptionFuture;
 use reshard_base::{Error, ErrorCode, ErrorKind, Result};
 use reshard_net::Role;
 use reshard_session::Lease;
-use reshard_wire::{Selector, change::Change, message::CatalogRequest};
+use reshard_wire::{Selector, change::Change, limits::check_pin, message::CatalogRequest};
 
 use crate::{FOREVER, Store};
 
@@ -34,7 +34,20 @@ impl Store {
         moving: bool,
         timeout: Duration,
     ) -> Result<u64> {
-        self.check_role(Role::Writer)?;
+        self.check_role(Role::Writer).and_then(|()| check_pin(name))?;
+        self.set_pin(model, selector, name, moving, timeout).await
+    }
+
+    /// [`Self::pin_selected`] for any name that an archive may have.
+    #[doc(hidden)]
+    pub async fn set_pin(
+        &self,
+        model: &str,
+        selector: Selector,
+        name: &str,
+        moving: bool,
+        timeout: Duration,
+    ) -> Result<u64> {
         let mut awaited = format!(
             "a version of model {model:?} to be saved and pinned; the catalog may still make the change"
         );

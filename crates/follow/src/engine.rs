@@ -136,6 +136,7 @@ impl Engine {
         let assume = match assume {
             Some(Selector::Number(number)) => json!(number),
             Some(Selector::Pin(pin)) => json!(pin),
+            Some(Selector::Step(step)) => json!(format!("{}{step}", reshard_wire::limits::STEP_PREFIX)),
             _ => Value::Null,
         };
         let body = json!({

@@ -41,7 +41,7 @@ mod _native {
         marks::Marks,
         process::shut_down,
         reader::{Checked, Held, Reader, Staged, Version},
-        store::{Store, check_pin},
+        store::{Store, check_pin, check_version_name},
         targets::{refuse_mapped_twice, refuse_overlap},
         vote::Vote,
         wait::{Canceller, check_cancelled},

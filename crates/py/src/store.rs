@@ -35,11 +35,18 @@ fn succession_of(text: &str) -> Result<Succession, client::Error> {
 #[derive(FromPyObject)]
 pub enum Which {
     Number(u64),
-    Pin(String),
+    /// A pin's name, or `step:N`.
+    Named(String),
     /// A tuple of one number.
     After((u64,)),
     /// A pin, and the version that it must not name.
     Changed((String, u64)),
+}
+
+/// Refuses a name that no version can have.
+#[pyfunction]
+pub fn check_version_name(name: &str) -> PyResult<()> {
+    Selector::named(name).map(drop).map_err(raise)
 }
 
 /// Refuses a name that no pin can have.
@@ -52,7 +59,8 @@ pub fn selector(which: Option<Which>) -> Selector {
     match which {
         None => Selector::Latest,
         Some(Which::Number(number)) => Selector::Number(number),
-        Some(Which::Pin(name)) => Selector::Pin(name),
+        // Python has refused a name that no version can have, or else no pin has it.
+        Some(Which::Named(name)) => Selector::named(&name).unwrap_or(Selector::Pin(name)),
         Some(Which::After((number,))) => Selector::After(number),
         Some(Which::Changed((pin, from))) => Selector::Changed(pin, from),
     }

@@ -123,7 +123,7 @@ async fn follow_repairs(
 
 fn means_another(selector: &Selector, current: &Resolved) -> bool {
     match selector {
-        Selector::Number(_) => false,
+        Selector::Number(_) | Selector::Step(_) => false,
         Selector::Latest | Selector::After(_) => current.newest != current.version.number,
         Selector::Pin(pin) | Selector::Changed(pin, _) => !current.version.pins.contains(pin),
     }

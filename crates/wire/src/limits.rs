@@ -24,6 +24,9 @@ pub const SAVED_AT_ONCE_AFTER_A_WAIT: u8 = 16;
 /// The most versions of a model that stay only because they wait to be archived.
 pub const MAX_KEPT_FOR_ARCHIVE: usize = 8;
 
+/// What a version's name begins with, if it names the version by its training step.
+pub const STEP_PREFIX: &str = "step:";
+
 /// Checks a name. `what` says whose it is.
 pub fn check_name(what: &str, name: &str) -> Result<()> {
     if name.is_empty() || name.len() > MAX_NAME_BYTES {
@@ -35,6 +38,16 @@ pub fn check_name(what: &str, name: &str) -> Result<()> {
 
 /// Checks a pin's name, which must be usable wherever a version number is.
 pub fn check_pin(name: &str) -> Result<()> {
+    if name.starts_with(STEP_PREFIX) {
+        return Err(Error::invalid(format!(
+            "the pin name {name:?} would be read as a step; choose one that doesn't begin with {STEP_PREFIX:?}"
+        )));
+    }
+    check_stored_pin(name)
+}
+
+/// Checks a pin's name in the log, where one from before release 0.7 may be spelled like a step.
+pub fn check_stored_pin(name: &str) -> Result<()> {
     check_name("pin", name)?;
     if name.parse::<u64>().is_ok() {
         return Err(Error::invalid(format!("the pin name {name:?} would be read as a version number")));

@@ -19,10 +19,10 @@ pub enum ArchiveCommand {
     /// List the versions in an archive; it needs no cluster
     Ls(ls::LsArgs),
     /// Archive a version now, read back what it rests on, and wait until that is done
-    #[command(mut_arg("version", |arg| arg.help("A version's number or a pin's name [default: the latest]")))]
+    #[command(mut_arg("version", |arg| arg.help("A version's number, a pin's name or step:N [default: the latest]")))]
     Push(VersionArgs),
     /// Wait until a version is archived
-    #[command(mut_arg("version", |arg| arg.help("A version's number or a pin's name [default: all that are due]")))]
+    #[command(mut_arg("version", |arg| arg.help("A version's number, a pin's name or step:N [default: all that are due]")))]
     Wait(VersionArgs),
     /// Publish an archived version, bit for bit
     Restore(restore::RestoreArgs),

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use reshard_archive::{Archive, Choice, Contents, Entry, Restore};
-use reshard_base::{Context, Result};
-use reshard_client::{ExtentSource, PublishOptions};
+use reshard_base::{Context, Error, Result};
+use reshard_client::{ExtentSource, PublishOptions, Selector};
 use reshard_hf::preflight;
 use reshard_wire::message::ArchiveDescent;
 use serde_json::json;
@@ -19,9 +19,9 @@ pub struct RestoreArgs {
     /// The archive
     #[arg(value_name = "s3://BUCKET/PREFIX")]
     archive: String,
-    /// The archived version's number [default: the newest]
-    #[arg(long, value_name = "N")]
-    version: Option<u64>,
+    /// The archived version's number, or step:N [default: the newest]
+    #[arg(long, value_name = "N", value_parser = parse_choice)]
+    version: Option<Choice>,
     /// Its id, as `reshard archive ls` shows it, if several versions have that number
     #[arg(long, conflicts_with = "version")]
     id: Option<String>,
@@ -35,10 +35,18 @@ pub struct RestoreArgs {
     client: Client,
 }
 
+fn parse_choice(text: &str) -> Result<Choice> {
+    match text.parse()? {
+        Selector::Number(number) => Ok(Choice::Number(number)),
+        Selector::Step(step) => Ok(Choice::Step(step)),
+        _ => Err(Error::invalid("expected a version's number, or a step such as step:60")),
+    }
+}
+
 pub async fn restore(
     RestoreArgs { model, archive, version, id, target, pin, client }: RestoreArgs,
 ) -> Result<()> {
-    let choice = id.map(Choice::Id).or(version.map(Choice::Number)).unwrap_or(Choice::Newest);
+    let choice = id.map(Choice::Id).or(version).unwrap_or(Choice::Newest);
     let listing = Archive::open(&archive)?.list(Some(&model)).await?;
     let Restore { entry, descent, .. } = listing.restore(&model, &choice).await?;
     // Another model has series of its own.

@@ -80,6 +80,7 @@ fn models_table(models: &[ModelSummary]) -> String {
         [
             model.name.clone(),
             output::list(newest.map(|version| version.number)),
+            output::list(newest.and_then(|version| version.step)),
             output::list(newest.map(|version| output::time(version.time_ms))),
             output::list(newest.map(|version| output::size(version.bytes))),
             model.versions.len().to_string(),
@@ -87,7 +88,7 @@ fn models_table(models: &[ModelSummary]) -> String {
             model.settings.durability.to_string(),
         ]
     });
-    output::headed(["MODEL", "NEWEST", "COMMITTED", "SIZE", "VERSIONS", "RETAIN", "DURABILITY"], rows)
+    output::headed(["MODEL", "NEWEST", "STEP", "COMMITTED", "SIZE", "VERSIONS", "RETAIN", "DURABILITY"], rows)
 }
 
 fn archive_note(state: ArchiveState) -> &'static str {
@@ -103,6 +104,7 @@ fn versions_table(model: &ModelSummary) -> String {
         let [changed, stored] = footprint_cells(version.footprint);
         [
             version.number.to_string(),
+            output::list(version.step),
             output::time(version.time_ms),
             output::size(version.bytes),
             changed,
@@ -114,7 +116,7 @@ fn versions_table(model: &ModelSummary) -> String {
         ]
     });
     output::headed(
-        ["VERSION", "COMMITTED", "SIZE", "CHANGED", "STORED", "DURABILITY", "STATE", "RUN", "PINS"],
+        ["VERSION", "STEP", "COMMITTED", "SIZE", "CHANGED", "STORED", "DURABILITY", "STATE", "RUN", "PINS"],
         rows,
     )
 }

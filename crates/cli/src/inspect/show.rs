@@ -24,7 +24,7 @@ const SHOWN_HOSTS: usize = 5;
 const SHOWN_SYNCS: usize = 5;
 
 #[derive(clap::Args)]
-#[command(mut_arg("version", |arg| arg.help("A version's number or a pin's name [default: the latest]")))]
+#[command(mut_arg("version", |arg| arg.help("A version's number, a pin's name or step:N [default: the latest]")))]
 pub struct ShowArgs {
     /// The model
     model: String,

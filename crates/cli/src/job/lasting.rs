@@ -126,7 +126,11 @@ async fn restore_all(
             match store.info(model, Selector::Pin(pin.clone()), client.timeout()).await {
                 Ok(found) if found.version.number == version => {}
                 Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
-                _ => store.move_pin(model, version, &pin, client.bulk_timeout()).await?,
+                _ => {
+                    _ = store
+                        .set_pin(model, Selector::Number(version), &pin, true, client.bulk_timeout())
+                        .await?
+                }
             }
         }
         Result::Ok(())

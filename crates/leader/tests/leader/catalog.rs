@@ -122,6 +122,19 @@ impl Subject {
 }
 
 #[test]
+fn a_logged_pin_that_is_spelled_like_a_step_never_comes_to_mean_another_version() {
+    let mut subject = Subject::with_versions(1);
+    let resolve = |subject: &Subject| subject.catalog.models[MODEL].resolve(&Selector::Step(60));
+    assert_refused(resolve(&subject), NotFound, "none of its versions was published with a step");
+    subject.pin(1, "step:60").unwrap();
+    assert_eq!(resolve(&subject), Ok(1));
+    subject.publish(PublishOptions { step: Some(60), ..Default::default() }).unwrap();
+    assert_refused(resolve(&subject), Conflict, "2 versions");
+    subject.unpin("step:60").unwrap();
+    assert_eq!(resolve(&subject), Ok(2));
+}
+
+#[test]
 fn retention_keeps_the_newest() {
     let mut subject = Subject::with_versions(6);
     assert_eq!((subject.stored(), subject.dead(1)), (vec![3, 4, 5, 6], vec![0, 1]));

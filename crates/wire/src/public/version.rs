@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     PublishId,
-    limits::{MAX_META_BYTES, MAX_VERSION, check_pin},
+    limits::{MAX_META_BYTES, MAX_VERSION, STEP_PREFIX, check_pin},
 };
 
 /// Which version a call means.
@@ -23,9 +23,31 @@ pub enum Selector {
     After(u64),
     /// The one with this pin, once the pin exists and names another version than this number.
     Changed(String, u64),
+    /// The only one that has this training step.
+    Step(i64),
+}
+
+impl FromStr for Selector {
+    type Err = Error;
+
+    /// Digits are a number, and anything else is [a name](Self::named).
+    fn from_str(text: &str) -> Result<Self> {
+        text.parse().map(Self::Number).or_else(|_| Self::named(text))
+    }
 }
 
 impl Selector {
+    /// A step, spelled as `step:60`, or else a pin's name.
+    pub fn named(name: &str) -> Result<Self> {
+        match name.strip_prefix(STEP_PREFIX).map(str::parse) {
+            Some(Ok(step)) => Ok(Self::Step(step)),
+            Some(Err(_)) => Err(Error::invalid(format!(
+                "{name:?} names no step; write {STEP_PREFIX} and then a whole number, such as {STEP_PREFIX}60"
+            ))),
+            None => check_pin(name).map(|()| Self::Pin(name.to_owned())),
+        }
+    }
+
     /// Whether a call with it waits until there is such a version.
     pub fn waits(&self) -> bool {
         matches!(self, Self::After(_) | Self::Changed(..))

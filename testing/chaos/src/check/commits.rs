@@ -137,5 +137,6 @@ fn is_as_asked(history: &History, selector: &Selector, found: &Found) -> bool {
             Selector::Changed(_, from) => found.version != *from,
             // These two depend on time, and are judged with the order and with the pins.
             Selector::Latest | Selector::Pin(_) => true,
+            Selector::Step(_) => unreachable!("no load names a step"),
         }
 }

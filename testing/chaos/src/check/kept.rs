@@ -119,6 +119,7 @@ impl<'a> Keeping<'a> {
                 pin.filter(|(_, during)| self.covers(during, entry.from, entry.to)).map(|_| "pinned")
             }
             Selector::Changed(..) => None,
+            Selector::Step(_) => unreachable!("no load names a step"),
             // The call holds what it resolves, unless it takes so long that its lease may end.
             Selector::Latest | Selector::After(_) => {
                 let first = self.history.versions.values().next()?.first_seen.to;
@@ -137,6 +138,7 @@ impl<'a> Keeping<'a> {
                 self.pins.get(name.as_str()).map(|(version, _)| *version)
             }
             Selector::Latest | Selector::After(_) => None,
+            Selector::Step(_) => unreachable!("no load names a step"),
         }
     }
 
