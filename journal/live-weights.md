@@ -27,7 +27,7 @@ What is left at the end is the map:
 
 - A tensor whose needed bytes all survive in boxes has its *home* there, and a reader patches that. A second place for the same bytes is a copy from the home.
 - Any other keeps its buffer. So does one that needs over 64 boxes of under 32 KiB, as a reversed or pairwise interleaved row does. Tables of offsets would make those live, and aren't built.
-- Computations form chains, and a pause runs only those that read a changed tensor. A cast writes straight into the parameter.
+- Computations form chains, and a pause runs them all. A cast writes straight into the parameter.
 
 Steps that share no memory are followed apart, and the result is cached under their renumbered form, so 39 layers of experts cost two analyses.
 
@@ -45,7 +45,7 @@ check the map only on the values that it was recorded with.
 A value that reaches Python is a guard. One that was the same for the noise and the version, such as "no NaN", is replayed in each pause. One that differed, such as the scale of a KV cache, makes its tensor *fixed*:
 the load is recorded again with its real values, and any change to it is left to the engine. The rank then copies the version out of the homes into new buffers, so it needs no network in that pause.
 
-Three things that the check can't see have rules of their own. A load that drops a cached tensor gets no map, since only a forward pass would make that again. Nor does one that calls a collective on weights, since
+Three things that the check can't see have rules of their own. A load that [drops a cache](bugs/live-map-keeps-what-other-code-wrote.md) gets no map, since only a forward pass would make that again. Nor does one that calls a collective on weights, since
 ranks replay different tensors; vLLM's online FP8 does that under tensor parallelism. And EPLB and offloading put other weights at the same addresses, which a reader would "mend", so they never get one.
 
 ## Figures
@@ -117,4 +117,4 @@ Each rank learns by itself, since a pipeline's stages get their calls one after 
 A model whose tensors nearly all keep buffers, such as an f32 version in a bf16 engine, gains no memory on CPUs. Its buffers are then patched in the pause, and no longer while the engine serves.
 Treating such a rank as a GPU's would undo that, and hasn't been tried.
 
-On a GPU the map copies the changed tensors from host buffers. That has run only with CPUs in a GPU's place. No sum covers a GPU's memory or a derived tensor, so a write to those that goes round the engine's own calls stays until the tensor next changes.
+On a GPU the map copies all tensors from host buffers, since no sum covers that memory. That has run only with CPUs in a GPU's place.

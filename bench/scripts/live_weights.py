@@ -3,8 +3,8 @@
     scripts/stacks run vllm python bench/scripts/live_weights.py vllm --model 1g
 
 Each step changes 2% of the elements of `--share` of the tensors. The engine starts with no weights, and its
-memory is counted from before it joins. At the end it must have a cold start's checksums and answers. It uses
-nothing that release 0.6 lacks, and prints JSON.
+memory is counted from before it joins. At the end it must have a cold start's checksums and answers, and
+that one's own reload from the page cache is timed. It uses nothing that release 0.6 lacks, and prints JSON.
 """
 
 import argparse
@@ -83,9 +83,14 @@ def started(kind: Vllm | Sglang, root: Path) -> tuple[Replica, list[psutil.Proce
             time.sleep(0.5)
     if failure := replica.failure():
         raise SystemExit(failure)
-    names = {it: " ".join(it.cmdline()) for it in psutil.Process(engine.pid).children(recursive=True)}
+    return replica, ranks_of(replica)
+
+
+def ranks_of(replica: Replica) -> list[psutil.Process]:
+    engine = psutil.Process(replica._processes[0].pid)
+    names = {it: " ".join(it.cmdline()) for it in engine.children(recursive=True)}
     ranks = [it for it, name in names.items() if any(label in name for label in LABELS)]
-    return replica, ranks or [it for it, name in names.items() if "EngineCore" in name]
+    return ranks or [it for it, name in names.items() if "EngineCore" in name]
 
 
 def megabytes(ranks: list[psutil.Process], field: str) -> int:
@@ -98,9 +103,22 @@ def cpu_s(ranks: list[psutil.Process]) -> float:
 
 
 def served_by(replica: Replica) -> tuple[object, object]:
-    checksums = replica.weights()
+    return replica.weights(), answer_of(replica)
+
+
+def answer_of(replica: Replica) -> object:
     request = {"model": "policy", "prompt": [[5, 17, 400]], "max_tokens": 1, "temperature": 0, "logprobs": 1}
-    return checksums, replica.kind.ask(replica.url, request)[0]["choices"][0]["logprobs"]["token_logprobs"]
+    return replica.kind.ask(replica.url, request)[0]["choices"][0]["logprobs"]["token_logprobs"]
+
+
+def own_reload(cold: Replica, folder: Path, rounds: int) -> dict[str, float]:
+    ranks, times = ranks_of(cold), []
+    for _ in range(rounds + 1):
+        start, cpu = time.monotonic(), cpu_s(ranks)
+        cold.kind.reload(cold.url, folder)
+        times.append((time.monotonic() - start, cpu_s(ranks) - cpu))
+    wall, cpu = map(statistics.median, zip(*times[1:], strict=True))
+    return {"own_reload_s": wall, "own_reload_cpu_s": cpu}
 
 
 def measure(options: argparse.Namespace, store: reshard.Store, root: Path) -> dict[str, object]:
@@ -123,6 +141,7 @@ def measure(options: argparse.Namespace, store: reshard.Store, root: Path) -> di
                     found["join_pause_s"] = joining.pause_s
                 found["join_cpu_s"], rounds = cpu_s(ranks) - cpu, []
                 for _ in range(options.rounds + 1):
+                    answer_of(replica)
                     nudge(trainer, by=0.002)
                     version, cpu = publisher.publish().wait(), cpu_s(ranks)
                     store.pin("policy", version, "live", move=True)
@@ -143,6 +162,7 @@ def measure(options: argparse.Namespace, store: reshard.Store, root: Path) -> di
         cold = Replica("cold", kind, root, version)
         try:
             assert served_by(cold) == served, "the engine's weights or answers are not a cold start's"
+            found |= own_reload(cold, root / "cold", options.rounds)
         finally:
             cold.kill()
     info = store.info("policy")

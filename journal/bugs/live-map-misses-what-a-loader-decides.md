@@ -35,7 +35,6 @@ The last four of `python/tests/test_live_maps.py`, and `test_all_weights_are_wri
 vLLM counts the distinct global scales of an NVFP4 layer, though only for a warning. Those scales are now fixed, so an engine runs its own reload from the first version that changes one. That takes a module's largest weight growing two to four times.
 Recording again with the real values doubled would keep such a map, and isn't built.
 
-## What remains
+## What remained
 
-A loader that drops a cache is noticed only if a forward pass has made the cache before the first update. A search of vLLM 0.36's loaders found none that does so, and the guide tells authors of models what to do.
-Direct writes to a GPU's memory are still not noticed.
+Caches that are made later, and direct writes to a GPU's memory, have [their own fix](live-map-keeps-what-other-code-wrote.md).

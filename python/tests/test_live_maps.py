@@ -10,6 +10,7 @@ import torch
 
 from reshard import Shard
 from reshard._engines import live
+from reshard._engines.live.reachable import reachable
 
 BF16 = torch.bfloat16
 both_ways = pytest.mark.parametrize("in_place", [True, False], ids=["in place", "from buffers"])
@@ -30,7 +31,7 @@ class Engine(torch.nn.Module):
         self.loader(self, lambda name: version[name].clone())
         return self
 
-    def learn(self, in_place, had=()):
+    def learn(self, in_place):
         first, dtype = self.version(0), {BF16: "bf16", torch.float32: "f32"}[self.dtype]
         tensors = {
             name: SimpleNamespace(name=name, shape=it, dtype=dtype, alias_of=None)
@@ -45,7 +46,6 @@ class Engine(torch.nn.Module):
             lambda: self.load(first),
             logging.getLogger("reshard"),
             of_all_ranks=lambda it: [it],
-            had=had,
             in_place=in_place,
         )
         assert self.holds(first)
@@ -59,12 +59,10 @@ class Engine(torch.nn.Module):
 
 
 def patch(made, version, names):
-    """Do what a reader does, and return the places of the shards that it has changed."""
-    changed = [at for at, it in enumerate(made.shards) if it.name in names]
-    for it in map(made.shards.__getitem__, changed):
+    """Do what a reader does."""
+    for it in (it for it in made.shards if it.name in names):
         box = tuple(slice(start, start + n) for start, n in zip(it.offset, it.array.shape, strict=True))
         it.array.copy_(version[it.name][box])
-    return changed
 
 
 def follows(engine, made):
@@ -72,7 +70,8 @@ def follows(engine, made):
     version = engine.version(0)
     for seed, names in enumerate([*([it] for it in engine.shapes), list(engine.shapes)], 1):
         version |= {name: it for name, it in engine.version(seed).items() if name in names}
-        made.write(patch(made, version, names))
+        patch(made, version, names)
+        made.write()
         assert engine.holds(version), names
 
 
@@ -173,11 +172,34 @@ def test_maps_of_random_loaders_are_exact_and_nearly_all_trusted(monkeypatch):
     assert trusted >= 190
 
 
-def test_only_what_reads_a_changed_tensor_is_made_again():
-    made = (engine := Engine(absorbed, a=(32, 32), b=(32, 32))).learn(True)
-    engine.turned.zero_()
-    made.write(patch(made, engine.version(1), ["b"]))
-    assert not engine.turned.any()
+def with_defaults(it, tensor):
+    it.w = torch.cat([tensor("a"), tensor("b")])
+    it.scale, it.shift = torch.ones(3) * 5, torch.empty(4).copy_(torch.tensor([1, 2, 3, 4]))
+
+
+@both_ways
+@pytest.mark.parametrize("loader", [*LOADERS, with_defaults])
+def test_all_that_no_sum_covers_is_written_in_each_update(loader, in_place):
+    made = (engine := Engine(loader, a=(32, 32), b=(32, 32))).learn(in_place)
+    for it in reachable(engine):
+        it.tensor.fill_(7)
+    patch(made, version := engine.version(0), ["a", "b"] if in_place else [])
+    assert made.why_void() is None
+    made.write()
+    assert engine.holds(version)
+
+
+def test_state_that_a_load_only_carries_over_is_left_alone():
+    def loader(it, tensor):
+        fused(it, tensor)
+        it.count.copy_(it.count.clone())
+
+    (engine := Engine(loader, a=(32, 32), b=(32, 32))).count = torch.zeros(1)
+    engine.holds = lambda _: True
+    made = engine.learn(True)
+    engine.count += 1
+    made.write()
+    assert engine.count == 1
 
 
 def on_a_thread(it, tensor):
@@ -224,10 +246,66 @@ def test_a_loader_that_cannot_be_followed_gets_no_map(loader, reason, in_place, 
     assert reason in caplog.text
 
 
-def test_a_loader_that_drops_a_cache_gets_no_map(caplog):
-    (engine := Engine(fused, a=(32, 32), b=(32, 32))).cache = torch.ones(2)
-    had, engine.cache = live.paths(engine), None
-    assert engine.learn(True, had) is None and "drops 'cache'" in caplog.text
+def _closure():
+    cache = None
+
+    def keep(value):
+        nonlocal cache
+        cache = value
+
+    return keep
+
+
+#: What a model starts with, how its forward pass keeps a cache, and how its loader drops that.
+CACHING = {
+    "an attribute": (None, lambda it: setattr(it, "own", it.w * 2), lambda it: setattr(it, "own", None)),
+    "a new one": (None, lambda it: setattr(it, "new", it.w * 2), lambda it: vars(it).pop("new", None)),
+    "a number": (None, lambda it: setattr(it, "own", it.w.max().item()), lambda it: setattr(it, "own", None)),
+    "a flag": (False, lambda it: setattr(it, "own", True), lambda it: setattr(it, "own", False)),
+    "a table": ({}, lambda it: it.own.update(a=it.w * 2), lambda it: it.own.clear()),
+    "a list": ([], lambda it: it.own.append(it.w * 2), lambda it: it.own.clear()),
+    "a set": (set(), lambda it: it.own.add("made"), lambda it: it.own.clear()),
+    "a closure": (_closure(), lambda it: it.own(it.w * 2), lambda it: it.own(None)),
+    "a new table": (
+        None,
+        lambda it: setattr(it, "own", {"a": it.w * 2}),
+        lambda it: it.own and it.own.clear(),
+    ),
+}
+
+
+@pytest.mark.parametrize("kind", CACHING)
+@pytest.mark.parametrize("drops", [True, False], ids=["dropped", "left alone"])
+def test_a_cache_that_is_made_later_ends_the_map_for_good_if_the_loader_drops_it(kind, drops, caplog):
+    first, forward, drop = CACHING[kind]
+
+    def loader(it, tensor):
+        fused(it, tensor)
+        if drops and it is engine:
+            drop(it)
+
+    (engine := Engine(loader, a=(32, 32), b=(32, 32))).own = first
+    drop(engine)
+    made = engine.learn(True)
+    assert made.why_void() is None
+    forward(engine)
+    assert "than its map has seen" in made.why_void()
+    with made.replaced():
+        engine.load(engine.version(1))
+    made = engine.learn(True)
+    if drops:
+        assert made is None and "which the engine makes as it serves" in caplog.text
+    elif kind != "a list":
+        forward(engine)
+        assert made.why_void() is None
+
+
+def test_a_loader_that_counts_its_loads_gets_no_map(caplog):
+    def loader(it, tensor):
+        fused(it, tensor)
+        it.generation = getattr(it, "generation", 0) + 1
+
+    assert Engine(loader, a=(32, 32), b=(32, 32)).learn(True) is None and "'generation'" in caplog.text
 
 
 @both_ways
@@ -239,10 +317,11 @@ def test_a_value_that_reached_python_may_not_change(read, in_place):
     made = (engine := Engine(loader, a=(4, 4), scale=(1,))).learn(in_place)
     assert engine.scale == read(engine.version(0)["scale"])
     patch(made, version := engine.version(1), ["a"])
-    made.write(None)
+    made.write()
     assert engine.holds(version)
     with pytest.raises(live.Diverged, match="'scale'"):
-        made.write(patch(made, version, ["scale"]))
+        patch(made, version, ["scale"])
+        made.write()
     made.copy_to(buffers := [Shard(name, torch.empty_like(it)) for name, it in version.items()])
     assert all(torch.equal(it.array, version[it.name]) for it in buffers)
 
@@ -251,7 +330,8 @@ def test_a_guard_that_held_for_noise_is_tried_again_for_each_version():
     made = (engine := Engine(reversed_in_place, a=(32, 32), b=(32, 32))).learn(True)
     (version := engine.version(1))["b"][0, 0] = torch.nan
     with pytest.raises(live.Diverged, match="'b'"):
-        made.write(patch(made, version, ["b"]))
+        patch(made, version, ["b"])
+        made.write()
 
 
 @pytest.mark.parametrize(
@@ -286,7 +366,8 @@ def test_a_shape_that_depends_on_values_is_a_guard(loader, in_place):
     follows(engine, made)
     (version := engine.version(1))["a"][1, 1] = 0
     with pytest.raises(live.Diverged, match="'a'"):
-        made.write(patch(made, version, ["a"]))
+        patch(made, version, ["a"])
+        made.write()
 
 
 @pytest.mark.parametrize("rows", [0, 2])
@@ -297,7 +378,8 @@ def test_what_the_loader_would_read_if_it_decided_otherwise_is_kept(rows):
     made = (engine := Engine(loader, a=(4, 4), flag=(1,))).learn(True)
     (version := engine.version(1))["flag"][0] = 200
     with pytest.raises(live.Diverged, match="'flag'"):
-        made.write(patch(made, version, ["a", "flag"]))
+        patch(made, version, ["a", "flag"])
+        made.write()
     made.copy_to(buffers := [Shard(name, torch.zeros_like(it)) for name, it in version.items()])
     assert all(torch.equal(it.array, version[it.name]) for it in buffers)
 
@@ -307,7 +389,7 @@ def test_no_view_of_a_kv_cache_is_read():
     engine = Engine(fused, a=(32, 32), b=(32, 32))
     engine.rows, engine.kv_cache = (cache := torch.ones(8, 2))[4:], (cache[:4],)
     engine.summary, engine.w = SimpleNamespace(first=cache[:, 0]), torch.ones(2)
-    assert live.paths(engine) == {"w"}
+    assert [it.path for it in reachable(engine)] == ["w"]
 
 
 def test_a_model_with_a_tensor_that_cannot_be_summed_gets_no_map(caplog):
@@ -318,4 +400,4 @@ def test_a_model_with_a_tensor_that_cannot_be_summed_gets_no_map(caplog):
 
     engine = Engine(fused, a=(32, 32), b=(32, 32))
     engine.packed = torch.Tensor._make_wrapper_subclass(Packed, [4])
-    assert engine.learn(True, live.paths(engine)) is None and "it has no" in caplog.text
+    assert engine.learn(True) is None and "it has no" in caplog.text

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import logging
 import threading
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from typing import Literal
 
 import reshard
@@ -51,8 +51,6 @@ class Follower:
         #: Why the thread's last pull failed, if it did.
         self._failure: str | None = None
         self._closed = False
-        #: The places of the buffers that have changed since the last `write`, or None for all.
-        self._unwritten: set[int] | None = None
         self._thread = threading.Thread(target=self._run, name="reshard-follower", daemon=True)
         self._thread.start()
 
@@ -89,11 +87,11 @@ class Follower:
             if self._version() != info.version:
                 self._fill(info.version, deadline, pin)
 
-    def write(self) -> Collection[int] | None:
-        """For a pause. Return the places of the shards that have changed since the last, or None for all."""
-        with self._changed:
-            changed, self._unwritten = self._unwritten, set()
-            return changed
+    def check_again(self, timeout: float | None) -> None:
+        """Mend whatever other code has written since the version was staged. None reaches buffers."""
+
+    def write(self) -> None:
+        """For a pause. Buffers have the version already."""
 
     def thaw(self) -> None:
         """Follow the newest version again."""
@@ -128,12 +126,8 @@ class Follower:
 
     def _take(self, staged: reshard.Staged, timeout: float | None) -> None:
         """Make it what a pause would load. Nobody else closes it."""
-        before, self._unwritten = self._unwritten, None
         with staged:
             staged.apply(timeout)
-            if before is not None and (changed := staged._changed()) is not None:
-                before.update(changed)
-                self._unwritten = before
 
     def _run(self) -> None:
         while not self._closed:

@@ -107,7 +107,6 @@ class Load:
     def reload_and_learn(self, info: reshard.Info) -> None:
         """Each rank learns by itself, since a pipeline's stages get their calls one after the other."""
         runner = self._served.runner
-        had = live.paths(runner.model)
         self.reload()
         with self._writing():
             self.map = live.learn(
@@ -118,7 +117,6 @@ class Load:
                 self.reload,
                 logger,
                 of_all_ranks=lambda it: [it],
-                had=had,
                 in_place=runner.device == "cpu",
             )
         self.may_learn = self.map is not None
@@ -133,19 +131,20 @@ class Load:
         """Write only what has changed. If the map proves unfit, drop it, and run SGLang's own update."""
         assert self.map is not None
         with self._writing():
-            changed = follower.write()
+            follower.write()
             try:
-                if not self.map.has_moved():
-                    return self.map.write(changed)
-                reason = "the engine has replaced some of its tensors"
+                if (reason := self.map.why_void()) is None:
+                    return self.map.write()
+                self._served.may_learn &= not self.map.has_moved()
             except live.Diverged as error:
-                reason = str(error)
-            logger.warning("reshard runs SGLang's own update from now on, since %s", reason)
-            unfit, self.map, self._served.may_learn = self.map, None, False
+                reason, self._served.may_learn = str(error), False
+            logger.warning("reshard runs SGLang's own update, since %s", reason)
+            unfit, self.map = self.map, None
             if unfit.is_in_place:
                 self.make_buffers()
                 unfit.copy_to(self._buffers)
-            self.reload()
+            with unfit.replaced():
+                self.reload()
 
     @contextlib.contextmanager
     def _writing(self) -> Iterator[None]:

@@ -190,7 +190,6 @@ class Rank:
             load.reload_and_learn(info)
         else:
             load.reload()
-        follower.write()
         if load.is_in_place and self._session is not None:
             (model, _), store = self._session
             open_reader = functools.partial(store._unlisted_reader, model, load.shards)

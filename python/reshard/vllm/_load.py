@@ -197,8 +197,8 @@ class Load:
         """All of vLLM's reload from the buffers, for a version that is known to fit. It asks no rank."""
         self._reload(lambda: self.write(streamed))
 
-    def learn(self, info: reshard.Info, had: Collection[str]) -> None:
-        """For all ranks at once, which have just loaded this version. `had` is as for `live.learn`."""
+    def learn(self, info: reshard.Info) -> None:
+        """For all ranks at once, which have just loaded this version."""
 
         def load(tensor: Callable[[str], torch.Tensor]) -> None:
             self._follow_moves()
@@ -219,7 +219,6 @@ class Load:
             self.reload,
             logger,
             of_all_ranks=of_all_ranks,
-            had=had,
             in_place=self._device.type == "cpu" and not isinstance(self.shards, Views),
         )
         self.may_learn = self.map is not None

@@ -13,7 +13,7 @@ from vllm.model_executor.model_loader.reload import start_reload
 
 import reshard
 from reshard._engines.follower import Follower
-from reshard._engines.live import Diverged, paths
+from reshard._engines.live import Diverged
 
 from . import _reload
 from ._load import Load
@@ -44,19 +44,22 @@ class Writing:
         with on_all_ranks():
             if follower and follower.freeze(version) is None:
                 raise reshard.Conflict(f"version {version} is no longer staged")
-            changed = follower.write() if follower else ()
+            if follower:
+                follower.write()
             try:
-                if not (load.map.has_moved() or self._loader.has_run):
-                    return load.map.write(changed)
-                logger.warning("other code has replaced or loaded weights, so reshard runs vLLM's reload")
+                reason = "other code has loaded weights" if self._loader.has_run else load.map.why_void()
+                if reason is None:
+                    return load.map.write()
+                logger.warning("reshard runs vLLM's own reload, since %s", reason)
             except Diverged as error:
                 logger.warning("reshard runs vLLM's own reload from now on, since %s", error)
                 self._has_diverged = True
             own, load.map = load.map, None
-            if own.is_in_place:
-                load = plan()
-                own.copy_to(load.shards)
-            load.reload()
+            with own.replaced():
+                if own.is_in_place:
+                    load = plan()
+                    own.copy_to(load.shards)
+                load.reload()
 
     def reload(
         self,
@@ -68,7 +71,7 @@ class Writing:
     ) -> None:
         """Load the buffers, and then learn a map if every rank can use one."""
         would_learn = load.may_learn and not (self.was_disturbed or self._has_diverged)
-        had, self.was_disturbed = paths(self._model) if would_learn else (), False
+        self.was_disturbed = False
         # Only a load can show that these tensors are the model's, so the first is made to be taken back.
         guarded = not load.proven and _reload.is_direct(self._model)
         self.torn = self.torn or not guarded
@@ -87,12 +90,15 @@ class Writing:
         _reload.outdate_derived(self._model)
         if all(wishes):
             self._loader = self._loader or _Loader(self._model)
-            load.learn(info, had)
+            load.learn(info)
             self._loader.has_run = False
 
 
 class _Loader:
-    """Notes each call of a model's `load_weights`, since no sum covers a GPU's memory or a derived tensor."""
+    """Notes each call of a model's `load_weights`, which may change what no map writes."""
+
+    # A map would take an entry of its `__dict__` for part of the model.
+    __slots__ = ("has_run",)
 
     def __init__(self, model: Any) -> None:
         self.has_run, load_weights = False, model.load_weights

@@ -342,6 +342,8 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             yield from aside(self._drop_load())
         load = self._load
         if staged is not None and load is not None and load.fits(staged) and not load.streamed:
+            if init.ahead == "fill" and follower and load.is_in_place:
+                yield from aside(lambda: follower.check_again(deadline.left()))
             yield from self._check(load, version)
             if not self._settings.has_passed(init.model, staged):
                 yield from aside(lambda: self._settings.check(store, init.model, staged, deadline.left()))
@@ -414,8 +416,6 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         if load.map is not None:
             return self._writing.patch(load, follower, info.version, plan)
         self._writing.reload(load, info, self._streamed, known, self.void)
-        if follower is not None:
-            follower.write()
         if follower is not None and load.is_in_place:
             (store, init), shards = self._connected(), load.shards
             look = functools.partial(self._settings.look_ahead, store, init.model)

@@ -93,6 +93,22 @@ def deciding(model, weights, load):
     return loaded
 
 
+def dropping(model, weights, load):
+    vars(model).pop("twice", None)
+    return load(model, _unplanned(weights))
+
+
+def cache(rank: int) -> bool:
+    """As a forward pass might. Return whether the cache is right."""
+    norm = now.engine.model.model.norm.weight
+    return torch.equal(vars(now.engine.model).setdefault("twice", norm * 2), norm * 2)
+
+
+def scribble_on_all(rank: int) -> None:
+    for it in now.engine.model.parameters():
+        it.data.fill_(3)
+
+
 def replace_a_weight(rank: int, *ranks: int) -> None:
     if rank in ranks:
         weight = now.engine.model.model.norm.weight

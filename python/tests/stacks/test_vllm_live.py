@@ -49,8 +49,8 @@ def following(ranks, store, model, export):
         if on_gpu:
             ranks.run(live_rank.keep_buffers)
 
-        def step(*, compares=True):
-            ranks.run(rank.update, version := publisher.publish().wait())
+        def step(version=None, *, compares=True):
+            ranks.run(rank.update, version := version or publisher.publish().wait())
             wrong = ranks.run(live_rank.unlike_a_cold_start, export(version), **options) if compares else []
             return [path for it in wrong for path in it]
 
@@ -136,6 +136,25 @@ def test_all_weights_are_written_again_after_another_has_called_the_loader(ranks
     for _ in range(2):
         step(compares=False)
         assert "reload" not in ways(ranks)
+
+
+@pytest.mark.parametrize(("case", "on_gpu"), [("padded experts", True), ("absorbed attention", False)])
+def test_an_update_that_changes_nothing_mends_all_that_other_code_has_written(ranks, following, case, on_gpu):
+    step = following(CASES[case][0](0), on_gpu=on_gpu)
+    version = step.publish()
+    ranks.run(rank.wait_until_staged, version)
+    ranks.run(live_rank.scribble_on_all)
+    assert step(version) == [] and "reload" not in ways(ranks)
+
+
+@pytest.mark.parametrize(("loader", "way"), [(live_rank.dropping, "reload"), (None, "in place")])
+def test_a_cache_that_is_made_after_the_first_update_is_left_to_the_loader(ranks, following, loader, way):
+    step = following(trainer := llama(0), loader=loader)
+    for _ in range(3):
+        assert all(ranks.run(live_rank.cache)) or loader is None
+        nudge(trainer, by=0.1)
+        step(compares=False)
+    assert ways(ranks) == [way] * 2
 
 
 def test_a_sleep_within_an_update_ends_it(ranks, following):

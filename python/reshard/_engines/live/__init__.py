@@ -3,6 +3,5 @@
 from .follower import LiveFollower
 from .learning import learn
 from .map import Diverged, Map
-from .reachable import paths
 
-__all__ = ["Diverged", "LiveFollower", "Map", "learn", "paths"]
+__all__ = ["Diverged", "LiveFollower", "Map", "learn"]

@@ -10,7 +10,7 @@ import contextlib
 import functools
 import math
 from collections import defaultdict
-from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple, TypeAlias, TypeVar
 
 from reshard._torch.tensors.origins import Uneven
@@ -48,6 +48,8 @@ class Flow(NamedTuple):
     kept: dict[Value, list[tuple[int, Copy]]]
     #: The tensors that the engine keeps all that it needs of: their boxes, and the pieces that repeat those.
     homes: dict[int, tuple[list[tuple[int, Box]], list[tuple[int, Copy]]]]
+    #: The bytes of those memories that have no piece, such as padding.
+    gaps: list[tuple[int, Copy]]
 
 
 class Part(NamedTuple):
@@ -59,7 +61,9 @@ class Part(NamedTuple):
     names: list[str]
 
 
-def parts_of(tape: Tape, forms: Mapping[str, Form], survivors: Collection[int]) -> Iterator[Part]:
+def parts_of(tape: Tape, forms: Mapping[str, Form], survivors: Mapping[int, int]) -> Iterator[Part]:
+    """`survivors` has the size of each memory that the engine keeps."""
+
     def key(memory: int) -> int | str:
         return tape.sources.get(memory, memory)
 
@@ -73,7 +77,7 @@ def parts_of(tape: Tape, forms: Mapping[str, Form], survivors: Collection[int]) 
             for it, at in memories.items()
             if it in tape.sources
         )
-        kept = tuple(at for it, at in memories.items() if it in survivors)
+        kept = tuple((at, survivors[it]) for it, at in memories.items() if it in survivors)
         flow = follow(alike, sources, tuple(forms[it] for it in names), kept)
         yield Part(flow, steps, list(memories), list(names))
 
@@ -117,8 +121,7 @@ class _Memory:
     def add(self, pieces: Iterable[Piece]) -> None:
         self._pieces += [(it.copy.to, it.copy.end, it) for it in pieces]
 
-    def erase(self, view: View) -> None:
-        over = view.packed().inverse()
+    def erase(self, over: Copy) -> None:
         if hit := self._within(over):
             start, end = over.to, over.end
             self._pieces = [it for it in self._pieces if it[1] <= start or end <= it[0]]
@@ -135,6 +138,14 @@ class _Memory:
         except Uneven:
             return self.copied(copy_of(packed.start, 0, [(packed.end, 1, 1)]))
 
+    def gaps(self, size: int) -> list[Copy]:
+        if sum(it.copy.nbytes for it in self.pieces) == size:
+            return []
+        (left := _Memory()).add([Piece(0, copy_of(0, 0, [(size, 1, 1)]))])
+        for it in self.pieces:
+            left.erase(it.copy)
+        return [it.copy for it in left.pieces]
+
     def _within(self, written: Copy) -> list[Piece]:
         start, end = written.to, written.end
         return [it for first, last, it in self._pieces if first < end and start < last]
@@ -144,7 +155,7 @@ def _follow(
     steps: tuple[Step, ...],
     sources: tuple[tuple[int, int], ...],
     forms: tuple[Form, ...],
-    survivors: tuple[int, ...],
+    survivors: tuple[tuple[int, int], ...],
 ) -> Flow:
     memories: dict[int, _Memory] = defaultdict(_Memory)
     for memory, source in sources:
@@ -164,11 +175,11 @@ def _follow(
                 computations[at] = reads
                 made = {it: [Piece((at, it), step.views[it].packed().inverse())] for it in step.writes}
         for it in step.writes:
-            memories[step.views[it].memory].erase(step.views[it])
+            memories[step.views[it].memory].erase(step.views[it].packed().inverse())
             memories[step.views[it].memory].add(made.get(it, ()))
 
     kept: dict[Value, list[tuple[int, Copy]]] = {}
-    for memory in survivors:
+    for memory, _ in survivors:
         for value, copy in memories[memory].pieces:
             kept.setdefault(value, []).append((memory, copy))
     inputs: dict[Value, list[Copy]] = defaultdict(list)
@@ -182,7 +193,8 @@ def _follow(
     for source, form in enumerate(forms):
         with contextlib.suppress(Uneven):
             homes[source] = _home(form, kept.get(source, []), inputs.get(source, []))
-    return Flow(computations, kept, homes)
+    gaps = [(memory, it) for memory, size in survivors for it in memories[memory].gaps(size)]
+    return Flow(computations, kept, homes, gaps)
 
 
 def _home(

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import logging
 import threading
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import reshard
@@ -63,18 +63,23 @@ class LiveFollower(Follower):
         self._open()
         super().fetch(info, deadline, pin)
 
+    def check_again(self, timeout: float | None) -> None:
+        with self._changed:
+            staged = self._staged().staged
+            self._ready = _Ready(staged, staged._check(timeout))
+
     def copy(self, shards: Sequence[reshard.Shard]) -> None:
         """Copy parts of the version that `write` would write to other arrays."""
         with self._changed:
             self._staged().staged.copy(shards)
 
-    def write(self) -> Collection[int] | None:
+    def write(self) -> None:
         """If it raises, the weights may be of no version."""
         with self._changed:
             (staged, checked), self._ready = self._staged(), None
             with staged:
                 self._written = staged.version
-                return staged._write(checked)
+                staged._write(checked)
 
     def close(self) -> None:
         with self._changed:

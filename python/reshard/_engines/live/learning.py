@@ -17,8 +17,9 @@ import reshard
 from reshard import Shard
 from reshard._torch.tensors.dtypes import dtype_of
 
+from .attributes import lessons_of
 from .map import Diverged, Map, listed
-from .reachable import digests, reachable
+from .reachable import digests, numbers, reachable
 from .shards import by_tensor, fill
 from .tape import Tape, Unfollowable
 
@@ -40,7 +41,6 @@ def learn(
     log: logging.Logger,
     *,
     of_all_ranks: Callable[[Any], list[Any]],
-    had: Collection[str],
     in_place: bool,
 ) -> Map | None:
     """For a pause, in which all ranks have just loaded a version from their buffers. They end with it too.
@@ -49,10 +49,9 @@ def learn(
     reach with what it had before. If any rank fails, all call `restore` and return None.
 
     Args:
-        had: The model's `paths` before its own load.
         in_place: Whether a reader can patch the model's own memory.
     """
-    (own, reason), fixed = _reference(model, had), set[str]()
+    (own, reason), fixed = _reference(model), set[str]()
     if reasons := list(filter(None, of_all_ranks(reason))):
         log.warning(_FALLS_BACK, reasons[0])
         return None
@@ -63,8 +62,8 @@ def learn(
                 made = Map(
                     _recorded(info, buffers, load, fixed), model, info, buffers, fixed, in_place=in_place
                 )
-            made.write(None)
-            found = digests(reachable(model))
+            made.write()
+            found = _state(model)
             if wrong := [path for path, it in own.items() if found.get(path) != it]:
                 raise Unfollowable(f"a replay of it gives other values in {listed(wrong)}")
         except Diverged as error:
@@ -85,16 +84,20 @@ def learn(
     return None
 
 
-def _reference(model: torch.nn.Module, had: Collection[str]) -> tuple[dict[str, int], str | None]:
-    """The digests of the engine's own load, and why no map could be checked against them, if so."""
+def _reference(model: torch.nn.Module) -> tuple[dict[str, object], str | None]:
+    """The state after the engine's own load, and why no map could be checked against that, if so."""
+    if reset := lessons_of(model).reset:
+        return {}, f"it resets {listed(reset)}, which the engine makes as it serves"
     try:
-        own = digests(reachable(model))
+        return _state(model), None
     except Exception as error:
         # A subclass of tensor may refuse any operation.
         return {}, f"its tensors can't be summed: {error!r}"
-    # Only a forward pass would make such a cache again, so no check could see it go stale.
-    dropped = set(had) - own.keys()
-    return own, f"it drops {listed(dropped)}" if dropped else None
+
+
+def _state(model: torch.nn.Module) -> dict[str, object]:
+    """A number that each load changes may be what tells a forward pass that its cache is old."""
+    return {**numbers(model), **digests(reachable(model))}
 
 
 @contextlib.contextmanager

@@ -2,9 +2,9 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import gc
-from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 
 import torch
@@ -14,6 +14,8 @@ from reshard import Shard
 from reshard._torch.tensors.dtypes import dtype_of
 
 from .. import progress
+from .attributes import Attributes
+from .constants import Constants, copy_all
 from .flow import Part, parts_of
 from .reachable import Addresses, reachable
 from .replay import Reads, Replay, chains_of
@@ -61,28 +63,30 @@ class Map:
         self.shards: list[Shard] = [] if in_place else list(buffers)
         self.buffered: list[str] = []
         self._own: dict[str, list[Shard]] = {}
-        #: For each tensor, what its copies write and read, and the replays that read it.
-        self._copies: dict[str, list[tuple[torch.Tensor, torch.Tensor]]] = defaultdict(list)
-        self._replays: dict[str, list[Replay]] = defaultdict(list)
+        #: What each writes and reads.
+        self._copies: list[tuple[torch.Tensor, torch.Tensor]] = []
+        self._replays: list[Replay] = []
         given = by_tensor(info, buffers)
         forms = {
             it: (info.tensors[it].shape, dtype_of(info.tensors[it]).itemsize) for it in tape.sources.values()
         }
         #: A loader that decides otherwise may read more than it did on the tape, so then no byte is dropped.
         self._keeps_all = in_place and any(it.is_guard for it in tape.steps)
-        for part in parts_of(tape, forms, self._storages):
+        found, gaps = reachable(model), list[tuple[torch.UntypedStorage, Copy]]()
+        for part in parts_of(tape, forms, {at: it.nbytes() for at, it in self._storages.items()}):
             self._add(tape, part, given)
+            gaps += [(self._storages[part.memories[memory]], it) for memory, it in part.flow.gaps]
+        others = {it.tensor.untyped_storage() for it in found if it.tensor.layout is torch.strided}
+        filled = list(tape.filled.within(others - set(self._storages.values())))
+        self._constants = Constants(gaps + filled)
         for name in [it for it in given if it not in self._own] if self._keeps_all else ():
             self._own[name] = self._buffered(name, given)
             self.shards += self._own[name]
         self._own = {name: self._own.get(name, []) for name in fixed}
         self._fixed = {name: [_bytes(it) for it in own] for name, own in self._own.items()}
-        busy = {*self._copies, *self._replays, *fixed}
-        names = (info.tensors[it.name].alias_of or it.name for it in self.shards)
-        #: The shards whose changes need any work, by their places.
-        self._busy = {at: name for at, name in enumerate(names) if name in busy}
         self._devices = {it.device for it in self._storages.values() if it.device.type != "cpu"}
-        self._addresses = Addresses(reachable(model), set(self._storages.values()))
+        self._addresses = Addresses(found, {*self._storages.values(), *(it for it, _ in filled)})
+        self._attributes = Attributes(model)
         # Some layers cache what they derive from a weight until its version counter moves.
         self._parameters = [it for it in model.parameters() if tape.knows(it)]
 
@@ -90,18 +94,28 @@ class Map:
         """Whether the engine has replaced some memory, whose old self would pass its sums for ever."""
         return self._addresses.have_moved()
 
-    @torch.no_grad()
-    def write(self, changed: Iterable[int] | None) -> None:
-        """Finish an update, once the shards at these places have changed, or else all.
+    def why_void(self) -> str | None:
+        """Why only the engine's own load is right for this update. That must then be in `replaced`."""
+        if self.has_moved():
+            return "the engine has replaced some of its tensors"
+        changed = self._attributes.changed()
+        return f"the model has another {listed(changed)} than its map has seen" if changed else None
 
+    def replaced(self) -> contextlib.AbstractContextManager[None]:
+        """The block has the engine's own load in its place, from which a later map can learn."""
+        return self._attributes.tried()
+
+    @torch.no_grad()
+    def write(self) -> None:
+        """Finish an update, once the shards have the version.
+
+        It writes all else that the load did, changed or not, since no sum would show that other code has.
         If it raises `Diverged`, the shards still have the version, and the model doesn't.
         """
-        places = self._busy if changed is None else filter(self._busy.__contains__, changed)
-        names = dict.fromkeys(map(self._busy.__getitem__, places))
-        if pairs := [it for name in names for it in self._copies.get(name, ())]:
-            torch._foreach_copy_([to for to, _ in pairs], [read for _, read in pairs], non_blocking=True)
-        diverged = {it for it in self._fixed.keys() & names if not self._is_as_recorded(it)}
-        for replay in dict.fromkeys(it for name in names for it in self._replays.get(name, ())):
+        self._constants.write()
+        copy_all(self._copies)
+        diverged = {it for it in self._fixed if not self._is_as_recorded(it)}
+        for replay in self._replays:
             progress.note()
             if not replay.run():
                 diverged |= replay.names
@@ -140,16 +154,13 @@ class Map:
             self.shards += own if self.is_in_place else ()
             for memory, copy in copies:
                 to = self._storages[part.memories[memory]]
-                self._copies[name] += [
-                    ends_of(it, read, to) for read, it in reads_of(copy, own, tensor.shape)
-                ]
+                self._copies += [ends_of(it, read, to) for read, it in reads_of(copy, own, tensor.shape)]
         for chosen in chains_of(part):
             replay = Replay(tape, part, chosen, self._reads_of, self._storages)
-            for name in replay.names:
-                if pair := replay.as_cast():
-                    self._copies[name].append(pair)
-                else:
-                    self._replays[name].append(replay)
+            if pair := replay.as_cast():
+                self._copies.append(pair)
+            else:
+                self._replays.append(replay)
 
     def _buffered(self, name: str, buffers: dict[str, list[Shard]]) -> list[Shard]:
         self.buffered.append(name)

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import functools
 import logging
 import operator
@@ -17,13 +16,14 @@ from .tape import leaves
 
 #: How many attributes, items or closures away from a module a tensor may be.
 DEPTH = 6
-#: These attributes are large, no load writes them, and an engine may unmap their memory for an update.
-CACHES = ("kv_cache",)
+#: These attributes belong to the running batch, or are notes. An engine may unmap the first for an update.
+PASSED_OVER = ("kv_cache", "punica_wrapper", "online_quantization_time", "_reshard_bias")
 #: A digest takes so much of a tensor at a time.
 CHUNK_BYTES = 1 << 21
 
 _ITEM: Any = operator.getitem
-_OPAQUE = (torch.nn.Module, type, types.ModuleType, logging.Logger, str, int, float, types.NoneType)
+PLAIN = (str, int, float, types.NoneType)
+_OPAQUE = (torch.nn.Module, type, types.ModuleType, logging.Logger, *PLAIN)
 
 
 class Found(NamedTuple):
@@ -35,24 +35,48 @@ class Found(NamedTuple):
 
 
 def reachable(model: torch.nn.Module) -> list[Found]:
-    found: list[Found] = []
-    caches = [vars(module).get(key) for module in model.modules() for key in CACHES]
-    # It keeps what it has seen, so that no id is used again.
-    seen: dict[int, Any] = {}
+    caches = [vars(module).get("kv_cache") for module in model.modules()]
     with torch._C.DisableTorchFunction():
-        for name, module in model.named_modules():
-            _walk(name, vars(module), DEPTH, seen, found)
         # A layer may keep a view of its cache under any name.
         unread = {it.untyped_storage() for it in leaves(caches, torch.Tensor)}
         return [
-            it
-            for it in found
-            if it.tensor.layout is not torch.strided or it.tensor.untyped_storage() not in unread
+            Found(path_of(path, key), it, holder, key)
+            for path, holder in holders(model)
+            for key, it in items_of(holder)
+            if isinstance(it, torch.Tensor) and key not in PASSED_OVER and it.numel() and not it.is_meta
+            if it.layout is not torch.strided or it.untyped_storage() not in unread
         ]
 
 
-def paths(model: torch.nn.Module) -> set[str]:
-    return {it.path for it in reachable(model)}
+def numbers(model: torch.nn.Module) -> dict[str, str]:
+    """All that it can reach, by their paths."""
+    return {
+        path_of(path, key): repr(it)
+        for path, holder in holders(model)
+        for key, it in items_of(holder)
+        if isinstance(it, int | float) and key not in PASSED_OVER and not isinstance(holder, set)
+    }
+
+
+def holders(model: torch.nn.Module) -> list[tuple[str, Any]]:
+    """Each table, list or set of what a model can reach, with its path."""
+    found: list[tuple[str, Any]] = []
+    # It keeps what it has seen, so that no id is used again.
+    seen: dict[int, Any] = {}
+    for name, module in model.named_modules():
+        _walk(name, vars(module), DEPTH, seen, found)
+    return found
+
+
+def items_of(holder: Any) -> list[tuple[Any, Any]]:
+    if isinstance(holder, set):
+        return [(it, it) for it in holder]
+    return list(holder.items() if isinstance(holder, dict) else enumerate(holder))
+
+
+def path_of(path: str, key: Any) -> str:
+    module, _, last = path.rpartition(".")
+    return f"{module if last in ('_parameters', '_buffers') else path}.{key}".removeprefix(".")
 
 
 def digests(found: Iterable[Found]) -> dict[str, int]:
@@ -91,33 +115,43 @@ class Addresses:
             return list(map(torch.Tensor.data_ptr, map(_ITEM, self._holders, self._keys)))
 
 
-def _walk(path: str, holder: Any, depth: int, seen: dict[int, Any], found: list[Found]) -> None:
-    for key, it in list(holder.items() if isinstance(holder, dict) else enumerate(holder)):
-        if isinstance(it, _OPAQUE) or (isinstance(key, str) and key in CACHES):
+def _walk(path: str, holder: Any, depth: int, seen: dict[int, Any], found: list[tuple[str, Any]]) -> None:
+    found.append((path, holder))
+    for key, it in items_of(holder) if holder and depth > 1 and not isinstance(holder, set) else ():
+        if isinstance(it, _OPAQUE) or key in PASSED_OVER or id(it) in seen:
             continue
-        own = path if key in ("_parameters", "_buffers") else f"{path}.{key}".removeprefix(".")
-        if isinstance(it, torch.Tensor) and it.numel() and not it.is_meta:
-            found.append(Found(own, it, holder, key))
-        if depth > 1 and id(it) not in seen and (inner := _contents(it)):
+        if (inner := _contents(it)) is not None:
             seen[id(it)] = it
-            _walk(own, inner, depth - 1, seen, found)
+            _walk(path_of(path, key), inner, depth - 1, seen, found)
 
 
 def _contents(it: Any) -> Any:
-    if isinstance(it, dict | list | tuple):
+    if isinstance(it, dict | list | tuple | set):
         return it
     if isinstance(it, functools.partial):
-        return [it.func, it.args, it.keywords]
+        return it.func, it.args, it.keywords
     if isinstance(it, types.MethodType):
-        return [it.__self__]
+        return (it.__self__,)
     if isinstance(it, types.FunctionType):
-        cells = []
-        for cell in it.__closure__ or ():
-            with contextlib.suppress(ValueError):
-                cells.append(cell.cell_contents)
-        return cells
+        return _Closure(it.__closure__) if it.__closure__ else None
     own = getattr(it, "__dict__", None)
     return own if isinstance(own, dict) else None
+
+
+class _Closure:
+    """A list of what its variables have at any time."""
+
+    def __init__(self, cells: tuple[types.CellType, ...]) -> None:
+        self._cells = cells
+
+    def __len__(self) -> int:
+        return len(self._cells)
+
+    def __getitem__(self, at: int) -> Any:
+        try:
+            return self._cells[at].cell_contents
+        except ValueError:
+            return None
 
 
 def _sums(it: torch.Tensor) -> Iterator[torch.Tensor]:

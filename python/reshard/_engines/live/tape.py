@@ -16,21 +16,24 @@ from torch.utils._python_dispatch import TorchDispatchMode, _disable_current_mod
 from reshard._torch.streams.slices import written_by
 
 from .. import progress
+from .constants import Filled
 from .moves import COPIES, moves_of
 from .strided import Copy, between
 from .views import View
 
 #: They use nothing of a tensor but its shape.
-SHAPE_ONLY = {"empty_like", "zeros_like", "ones_like", "full_like", "set_", "is_pinned", "is_same_size"}
-SHAPE_ONLY |= {"new_empty", "new_empty_strided", "new_zeros", "new_ones", "new_full", "record_stream"}
+SHAPE_ONLY = {"empty_like", "new_empty", "new_empty_strided", "set_", "is_pinned", "is_same_size"}
 SHAPE_ONLY |= {
     "_has_compatible_shallow_copy_type",
+    "record_stream",
     "_unsafe_view",
     "t_",
     "transpose_",
     "squeeze_",
     "unsqueeze_",
 }
+#: They fill their result, and read no values that could be a version's.
+FILLS = {"zeros_like", "ones_like", "full_like", "new_zeros", "new_ones", "new_full", "lift_fresh"}
 #: They read nothing of what they write to.
 OVERWRITES = {"copy_", "fill_", "zero_", "prepack_moe_weight"}
 COLLECTIVE = re.compile(r"c10d|all_?reduce|all_?gather|reduce_scatter|all_?to_?all")
@@ -94,6 +97,7 @@ class Tape(TorchDispatchMode):
     Attributes:
         steps: They are in order, and `calls` has one for each.
         sources: The names of the memories that began as a version's tensors.
+        filled: What the load has written that comes from no version.
         failure: Why the record is incomplete, if it is. The load goes on, since other ranks may wait for it.
     """
 
@@ -102,6 +106,7 @@ class Tape(TorchDispatchMode):
         self.steps: list[Step] = []
         self.calls: list[Call] = []
         self.sources: dict[int, str] = {}
+        self.filled = Filled()
         self.failure: str | None = None
         self._numbers: weakref.WeakKeyDictionary[torch.UntypedStorage, int] = weakref.WeakKeyDictionary()
         self._count = 0
@@ -142,6 +147,11 @@ class Tape(TorchDispatchMode):
     def __torch_dispatch__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs, name = kwargs or {}, function.overloadpacket.__name__
         progress.note()
+        if name in FILLS and "out" not in kwargs:
+            result = function(*args, **kwargs)
+            with torch._C.DisableTorchFunction():
+                self.filled.note((), leaves(result, torch.Tensor))
+            return result
         if name in SHAPE_ONLY or (function.is_view and name not in COPIES):
             return function(*args, **kwargs)
         with torch._C.DisableTorchFunction():
@@ -150,7 +160,11 @@ class Tape(TorchDispatchMode):
             tensors = list(leaves((args, kwargs), torch.Tensor))
             if any(map(self.knows, tensors)) and not any(it.is_meta for it in tensors):
                 return self._record(function, name, args, kwargs)
-        return function(*args, **kwargs)
+            result = function(*args, **kwargs)
+            if not (name.startswith("empty") or function.is_view):
+                read = tensors[1:] if name in OVERWRITES else tensors
+                self.filled.note(read, written_by(function, args, kwargs) or leaves(result, torch.Tensor))
+        return result
 
     def _is_plain_copy(self, to: torch.Tensor, read: Any) -> bool:
         is_alike = isinstance(read, torch.Tensor) and (to.dtype, to.shape) == (read.dtype, read.shape)
