@@ -89,10 +89,10 @@ is_down() {
 }
 
 archive_without_script() {
-    local deadline=$((SECONDS + 60))
-    until reshard status &>/dev/null; do
+    local deadline=$((SECONDS + 60)) error
+    until error=$(reshard status 2>&1 >/dev/null); do
         # The hosts that are left may be too few to elect a leader.
-        ((SECONDS < deadline)) || { echo "Too few nodes answer to archive anything." && return; }
+        ((SECONDS < deadline)) || { echo "Too few nodes answer to archive anything. $error" && return; }
         sleep 1
     done
     reshard job finish --keep-open
