@@ -39,7 +39,7 @@ After a refusal the trainer makes a new `Publisher`, whose snapshot is empty. A 
 | Remember the refused tensors in the process | A restarted process would forget them. |
 | **Hold such an extent back, fill it from the newest version, and compare it again** | Kept. It reuses the fill, and only extents with an infinity pay for it. |
 
-If there is no version, or no store gives the extent in half of the publish's timeout, the infinity passes. Refusing it then would stop every model with a mask once its newest version is lost. A fill from another layout [needs care](bugs/new-layout-misjudges-infinities.md) where the old version lacks a tensor.
+If there is no version, the infinity passes. If no store gives the extent in half of the publish's timeout, [the publish fails](bugs/unjudged-infinity-passes.md). A fill from another layout [needs care](bugs/new-layout-misjudges-infinities.md) where the old version lacks a tensor.
 
 ## Quantising
 

@@ -5,6 +5,7 @@ import math
 import pytest
 import torch
 import torch.distributed as dist
+from conftest import extent_sizes
 
 import reshard
 from reshard._torch.device import workspace
@@ -69,6 +70,24 @@ def test_a_new_infinity_is_found_beyond_the_sample_that_ends_a_fill(store, model
     source["w5"][-1] = math.inf
     assert_refused(Publisher(store, model, source), "w5", "infinite")
     store.remove_model(model)
+
+
+def test_an_infinity_that_no_store_can_judge_is_refused(own_cluster, model):
+    source = {"w": torch.randn(1 << 18)}
+    with reshard.connect(own_cluster.url) as store:
+        with Publisher(store, model, source) as publisher:
+            first = publisher.publish().wait()
+        for index in range(3):
+            own_cluster.kill(index)
+        for path in extent_sizes(own_cluster.folder):
+            path.unlink()
+        for index in range(3):
+            own_cluster.restart(index)
+        source["w"][7] = math.inf
+        with pytest.raises(reshard.Unavailable, match="a weight is infinite"):
+            Publisher(store, model, source).publish()
+        source["w"][7] = 1
+        assert Publisher(store, model, source).publish().wait() == first + 1
 
 
 @pytest.mark.parametrize("delta", [True, False])

@@ -189,6 +189,7 @@ impl<Memory: WriterMemory> Writer<Memory> {
     ///
     /// The copy blocks this thread. Uploads begin meanwhile on the runtime's other threads. A writer's first
     /// publish may also wait, for half of `timeout` at most, until it has read the version to compare the arrays with.
+    /// To judge an infinity, it may wait for the other half.
     pub async fn publish(
         &mut self,
         arrays: &Memory::Arrays<'_>,
@@ -295,8 +296,11 @@ impl<Memory: WriterMemory> Writer<Memory> {
         let job = Job { extents, options, given, replicas, unbegun, fate: fate.clone() };
         jobs.try_send(job).map_err(|_| self.rank.ended())?;
         // A job that is skipped, or fails, stops listening, and its outcome says why.
-        let impatience = async { after(timeout / 2, ready.closed()).await };
-        let updated = self.snapshot.update(arrays, impatience, |extent| _ = ready.send(extent)).await;
+        let impatience = || async { after(timeout / 2, ready.closed()).await };
+        let mut updated = self.snapshot.update(arrays, impatience, |extent| _ = ready.send(extent)).await;
+        if !ready.is_closed() {
+            updated = updated.and_then(|sums| self.snapshot.ensure_judged().map(|()| sums));
+        }
         _ = finished.send(updated.inspect_err(|error| self.rank.fail(error))?);
         self.rank.last_writer.note_publish(&fate);
         Ok(Commit { launch: self.launch.clone(), given, fate })

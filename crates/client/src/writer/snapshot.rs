@@ -7,9 +7,9 @@ use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use futures::{FutureExt, future::FusedFuture};
+use futures::FutureExt;
 use parking_lot::Mutex;
-use reshard_base::Result;
+use reshard_base::{Error, Result};
 use reshard_plan::{Checksums, ReplicaSums, Update, Updated};
 use reshard_wire::Footprint;
 
@@ -82,38 +82,60 @@ impl<Memory: WriterMemory> Snapshot<Memory> {
     /// Makes the snapshot equal to the arrays, and hands each extent to `ready` as soon as it is.
     ///
     /// Only the newest version can tell whether an infinity is new. So an extent that has one, and lacked some old bytes,
-    /// is filled and compared again.
-    pub async fn update(
+    /// is filled and compared again. One that can't be filled isn't handed on: see [`Self::ensure_judged`].
+    ///
+    /// Each of the two fills gets an `impatience` of its own.
+    pub async fn update<Impatience: Future>(
         &mut self,
         arrays: &Memory::Arrays<'_>,
-        impatience: impl Future,
+        impatience: impl Fn() -> Impatience,
         ready: impl Fn(Packed) + Sync,
     ) -> Result<ReplicaSums> {
-        let (mut sluice, mut impatience) = (Sluice::new(ready), pin!(impatience.fuse()));
+        let (mut sluice, mut first) = (Sluice::new(ready), pin!(impatience().fuse()));
         self.unjudged = Some(Mutex::default());
-        self.compare_as_filled(arrays, self.extents.clone().collect(), impatience.as_mut(), &mut sluice)
-            .await?;
+        let all = self.extents.clone().collect();
+        let unfilled = self.compare_as_filled(arrays, all, first.as_mut(), &mut sluice).await?;
+        self.compare(arrays, unfilled, &|packed| sluice.pass(packed))?;
         let unjudged = self.unjudged.take().unwrap_or_default().into_inner();
         if !unjudged.is_empty() {
             self.sums.retain(|index, _| !unjudged.contains(index));
-            self.fill = (self.start_fill)(Vec::from_iter(unjudged.clone()), Purpose::Judging)
-                .filter(|_| !impatience.is_terminated());
-            self.compare_as_filled(arrays, unjudged, impatience.as_mut(), &mut sluice).await?;
+            self.fill = (self.start_fill)(Vec::from_iter(unjudged.clone()), Purpose::Judging);
+            if self.fill.is_some() {
+                let mut late =
+                    self.compare_as_filled(arrays, unjudged, pin!(impatience()), &mut sluice).await?;
+                late.retain(|index| self.sums.contains_key(index));
+                self.compare(arrays, late, &|packed| sluice.pass(packed))?;
+            } else {
+                // A first version may have any infinity.
+                self.compare(arrays, unjudged, &|packed| sluice.pass(packed))?;
+            }
         }
-        sluice.drain(impatience).await;
+        sluice.drain(first).await;
         self.memory.replica_sums(arrays)
+    }
+
+    /// Fails if the last update has kept back an infinity that it couldn't judge.
+    pub fn ensure_judged(&self) -> Result<()> {
+        if self.sums.len() == self.extents.len() {
+            return Ok(());
+        }
+        Err(Error::unavailable(
+            "a weight is infinite, and the stores don't give the model's newest version, which would show whether it \
+             was finite, so this step isn't published; make a new Publisher once `reshard status` shows that version \
+             as readable, or give it `allow_nonfinite=True` if the model is meant to have such values",
+        ))
     }
 
     /// While the snapshot is being filled, it compares each extent as that arrives. It stops the fill when `impatience`
     /// ends. It stops the first also if a sample of the extents gives no delta, as after a trainer has started on other
-    /// weights.
+    /// weights. It gives the extents that are left.
     async fn compare_as_filled(
         &mut self,
         arrays: &Memory::Arrays<'_>,
         mut left: BTreeSet<u32>,
         mut impatience: Pin<&mut impl Future>,
         sluice: &mut Sluice<impl Fn(Packed) + Sync>,
-    ) -> Result<()> {
+    ) -> Result<BTreeSet<u32>> {
         if let Some(mut fill) = self.fill.take() {
             let (mut compared, mut deltas) = (0, 0);
             while !left.is_empty() && (deltas > 0 || compared < fill.sample || self.unjudged.is_none()) {
@@ -126,14 +148,15 @@ impl<Memory: WriterMemory> Snapshot<Memory> {
                 if filled.is_empty() {
                     break;
                 }
-                let extents = BTreeSet::from_iter(filled.iter().map(|filled| filled.index));
+                let mut extents = BTreeSet::from_iter(filled.iter().map(|filled| filled.index));
                 left.retain(|index| !extents.contains(index));
                 compared += self.note_filled(filled, sluice);
+                extents.retain(|index| self.unjudged.is_some() || self.sums.contains_key(index));
                 deltas += self.compare(arrays, extents, &|packed| sluice.pass(packed))?;
             }
             self.note_filled(fill.stop(), sluice);
         }
-        self.compare(arrays, left, &|packed| sluice.pass(packed)).map(drop)
+        Ok(left)
     }
 
     /// Counts those that have got their bytes.
@@ -196,7 +219,6 @@ mod tests {
         sync::Arc,
     };
 
-    use reshard_base::Error;
     use tokio::{
         sync::mpsc,
         time::{Duration, Instant, sleep},
@@ -259,7 +281,7 @@ mod tests {
         value: u8,
         ready: impl Fn(Packed) + Sync,
     ) -> Result<ReplicaSums> {
-        snapshot.update(&value, pending::<()>(), ready).now_or_never().unwrap()
+        snapshot.update(&value, pending::<()>, ready).now_or_never().unwrap()
     }
 
     fn write(snapshot: &mut Snapshot<Byte>, value: u8) -> Difference {
@@ -302,7 +324,7 @@ mod tests {
         let mut snapshot =
             Snapshot { memory: Byte(1), extents: 0..3, fill: Some(Fill::of(filled)), ..snapshot(true) };
         let ready = |packed: Packed| _ = (packed.index == 0).then(|| fill(1));
-        snapshot.update(&1, sleep(Duration::from_secs(9)), ready).await.unwrap();
+        snapshot.update(&1, || sleep(Duration::from_secs(9)), ready).await.unwrap();
         assert_eq!(snapshot.sums.len(), 3);
         began.elapsed().as_secs()
     }
