@@ -3,7 +3,7 @@
 Each file here records one decision: the problem, the options with their numbers, what failed, and the choice. Entries are never deleted, so
 an entry describes the code of its time. The [manual](../docs/internals/architecture.md) describes today's. The last column says where the two differ.
 
-[`bugs/`](bugs) has one file for each bug, with its cause, its test and how it ended. The [known issues](../docs/known-issues.md) are the open ones.
+[`bugs/`](bugs/README.md) has one file for each bug, with its cause, its test and how it ended. Its index lists the open ones first.
 
 A new decision needs a row here, and a test checks that. Update the last column of any entry that it replaces.
 
