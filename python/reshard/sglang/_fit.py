@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import logging
 import re
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Any
 
 import torch
@@ -22,7 +22,7 @@ from reshard._torch.quantising.served import check_format, check_loaded
 from reshard._torch.tensors.dtypes import dtype_of
 from reshard._torch.tensors.frozen import declared, is_within
 
-from ._rehearsal import Rehearsed, rehearse
+from ._rehearsal import Loader, Rehearsed, load, rehearse
 
 logger = logging.getLogger("reshard")
 
@@ -71,14 +71,23 @@ class Served:
     def rehearse(self, info: reshard.Info) -> Rehearsed:
         """What the loaders do with a version. One that doesn't fit raises `InvalidArgument`."""
         self._check_forms(info)
-        found, frozen = self._rehearse(info.tensors, f"version {info.version}"), declared(info)
+        found, frozen = self.rehearse_tensors(info.tensors, f"version {info.version}"), declared(info)
         check_loaded(info.tensors, found.reads, f"version {info.version}")
         if frozen and self.known and quantisation_of(self.runner.model_config):
             whose = "its own checkpoint"
-            check_loaded(self.known, self._rehearse(self.known, whose).reads, whose)
+            check_loaded(self.known, self.rehearse_tensors(self.known, whose).reads, whose)
         trained = {name: it for name, it in self.known.items() if not is_within(name, frozen)}
         is_alike = not trained or trained == forms_of(info)
-        usual = found if is_alike else self._rehearse(trained, "its own checkpoint again")
+        usual = found if is_alike else self.rehearse_tensors(trained, "its own checkpoint again")
+        self.check_filled(info.version, found, usual, frozen)
+        return found
+
+    def rehearse_tensors(self, tensors: Mapping[str, Any], whose: str, loader: Loader = load) -> Rehearsed:
+        forms = {name: (it.shape, dtype_of(it)) for name, it in tensors.items()}
+        return rehearse(self.runner, forms, whose, loader)
+
+    def check_filled(self, version: int, found: Rehearsed, usual: Rehearsed, frozen: Collection[str]) -> None:
+        """Compare a version's rehearsal with that of the `known` tensors."""
         state = self.runner.model.state_dict()
         for name, (filled, size) in found.filled.items():
             needed = usual.filled[name][0] if self.known else 0
@@ -88,10 +97,7 @@ class Served:
             if filled < needed:
                 advice = "" if self.known else "; if SGLang pads or derives it, start from a checkpoint"
                 what = f"only {filled} of the {needed} bytes of" if filled else "no tensor for"
-                raise reshard.InvalidArgument(
-                    f"version {info.version} has {what} the engine's {name!r}{advice}"
-                )
-        return found
+                raise reshard.InvalidArgument(f"version {version} has {what} the engine's {name!r}{advice}")
 
     def may_skip(self, name: str) -> bool:
         """Whether a version is this model's even if no rank reads all of this tensor."""
@@ -110,9 +116,6 @@ class Served:
         check_format(quantisation_of(self.runner.model_config), self.known, forms, info.version)
         for name in sorted(forms.keys() & self.known.keys()):
             check_form(name, self.known[name], forms[name], info.version)
-
-    def _rehearse(self, tensors: Mapping[str, Any], whose: str) -> Rehearsed:
-        return rehearse(self.runner, {name: (it.shape, dtype_of(it)) for name, it in tensors.items()}, whose)
 
     def _needs_values(self, name: str, tensor: torch.Tensor | None) -> bool:
         """Whatever a checkpoint has. A dummy start makes every floating-point tensor random."""

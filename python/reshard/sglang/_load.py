@@ -6,13 +6,14 @@ The first version goes through host buffers and SGLang's loaders. That load teac
 from __future__ import annotations
 
 import contextlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
 import torch
 from sglang.srt.runtime_context import get_parallel
 
 import reshard
 from reshard._engines import buffers, live
+from reshard._engines.drafts import Draft, DraftLoad
 from reshard._engines.follower import Follower
 from reshard._engines.forms import forms_of, tensors_of
 from reshard._engines.staging import buffers_for
@@ -22,8 +23,7 @@ from reshard._torch.tensors.dtypes import dtype_of
 from reshard._torch.tensors.frozen import declared
 
 from ._fit import Served, logger
-from ._packed_scales import unpacked
-from ._rehearsal import load
+from ._rehearsal import load, updating
 
 
 class Load:
@@ -37,11 +37,12 @@ class Load:
         may_learn: False once that has failed.
     """
 
-    def __init__(self, served: Served, info: reshard.Info) -> None:
+    def __init__(self, served: Served, drafts: Sequence[Draft], info: reshard.Info) -> None:
         runner, self._served, self._layout = served.runner, served, info.layout
         self._tensors, self._forms = dict(info.tensors), forms_of(info)
         self._kind = tensors_of(info), declared(info)
         self._reads, filled = served.rehearse(info)
+        self._drafts = DraftLoad(drafts, info, logger)
         self._head = TiedHead.of(runner.model, runner.model_config, info, get_parallel().tp_group)
         self._is_foreseen = self.may_learn = True
         self.map: live.Map | None = None
@@ -53,6 +54,7 @@ class Load:
 
         used = buffers.unfamiliar(runner.model, info, served.known) | {self._head and self._head.name}
         used |= {name for name, it in self._reads.items() if _reaches_end(it) or served.may_skip(name)}
+        used |= self._drafts.names
         stored = {self._stored(name) for name in self._reads if name in used}
         bits = "".join("0" if self._stored(name) in stored else "1" for name in sorted(self._reads))
         self.spare = int(bits[::-1] or "0", 2)
@@ -87,6 +89,7 @@ class Load:
         ]
         for name, it in self._reads.items():
             it.buffers = [arrays[self._stored(name), box] for box in it.boxes]
+        self._buffers += self._drafts.make_buffers(device)
         self.shards = self._buffers + (self._head.shards if self._head else [])
 
     def check(self, version: int, follower: Follower) -> None:
@@ -102,7 +105,7 @@ class Load:
     def reload(self) -> None:
         """Load the buffers into the model, as one of SGLang's own updates."""
         with self._writing():
-            self._update(lambda name: self._tensor(self._reads[name]))
+            self._update()
 
     def reload_and_learn(self, info: reshard.Info) -> None:
         """Each rank learns by itself, since a pipeline's stages get their calls one after the other."""
@@ -110,7 +113,7 @@ class Load:
         self.reload()
         with self._writing():
             self.map = live.learn(
-                runner.model,
+                self._drafts.beside(runner.model),
                 info,
                 self._buffers,
                 self._update,
@@ -126,6 +129,7 @@ class Load:
             self.shards, self._buffers = [*self.map.shards, *(self._head.shards if self._head else ())], []
             for it in self._reads.values():
                 it.buffers = None
+            self._drafts.drop_buffers()
 
     def patch(self, follower: Follower) -> None:
         """Write only what has changed. If the map proves unfit, drop it, and run SGLang's own update."""
@@ -154,21 +158,16 @@ class Load:
         self._served.has_loaded(self._forms)
 
     @torch.no_grad()
-    def _update(self, tensor: Callable[[str], torch.Tensor]) -> None:
-        runner = self._served.runner
-        with self._frozen_left_alone():
-            runner.weight_updater.begin_weight_update()
-            try:
-                with unpacked(runner.model):
-                    load(runner, ((name, tensor(name)) for name in self._reads))
-            except Unforeseen:
-                self._is_foreseen = False
-                raise
-            finally:
-                failure = runner.weight_updater.end_weight_update(run_post_load=False)
-                torch.get_device_module(runner.device).synchronize()
-        if failure is not None:
-            raise reshard.InvalidArgument(failure)
+    def _update(self, tensor: Callable[[str], torch.Tensor] | None = None) -> None:
+        """Load the buffers, or else the whole tensors that `tensor` gives for their names."""
+        given = ((name, tensor(name) if tensor else self._tensor(it)) for name, it in self._reads.items())
+        try:
+            with self._frozen_left_alone(), updating(runner := self._served.runner):
+                load(runner, given)
+            self._drafts.load(tensor)
+        except Unforeseen:
+            self._is_foreseen = False
+            raise
 
     def _tensor(self, reads: Reads) -> torch.Tensor:
         assert reads.buffers is not None

@@ -22,6 +22,7 @@ from reshard._engines.listing import RankListing
 from reshard._engines.live import LiveFollower
 from reshard.serving import Update
 
+from ._draft import Draft, drafts_of, follow_the_head
 from ._fit import Served, logger
 from ._load import Load
 from ._pauses import is_paused_by_user
@@ -56,6 +57,10 @@ class Rank:
         #: The version that the follower has ready.
         self._staged: reshard.Info | None = None
 
+    @functools.cached_property
+    def _drafts(self) -> list[Draft]:
+        return drafts_of(self._scheduler)
+
     def stage(self, fields: list[Any], bell: str) -> Steps[int | None]:
         """Bring a version that is like the last, and return the bytes pulled. Any other needs a `plan`."""
         update, session, load, follower = Update(*fields), self._session, self._load, self._follower
@@ -86,7 +91,7 @@ class Rank:
             self._check_writable()
             if reason := self._served.obstacle():
                 raise reshard.InvalidArgument(reason)
-            load = Load(self._served, info)
+            load = Load(self._served, self._drafts, info)
         self._planned = info, load
         return hex(load.spare)
 
@@ -164,6 +169,7 @@ class Rank:
         self._list(None)
         self._scheduler.wait_for_launched_forward()
         self._write(load, follower, info)
+        follow_the_head(self._scheduler)
         self._scheduler.record_weight_version_change(str(update.version))
         self._list((update.model, update.version, update.fingerprint))
 

@@ -5,10 +5,9 @@ from __future__ import annotations
 import contextlib
 import functools
 import gc
-import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
-from typing import Any, NamedTuple
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from typing import Any, NamedTuple, TypeAlias
 
 import torch
 from sglang.srt.eplb.expert_location import get_global_expert_location_metadata
@@ -21,11 +20,15 @@ from torch.utils._pytree import tree_leaves
 
 import reshard
 from reshard._engines import progress
-from reshard._torch.streams.slices import Reads, rehearsal, sliced, written_by
+from reshard._engines.drafts import stand_in
+from reshard._torch.streams.slices import Reads, rehearsal, written_by
 
-from ._packed_scales import unpack
+from ._packed_scales import unpack, unpacked
 
 aten = torch.ops.aten
+
+#: Gives tensors to a runner's model.
+Loader: TypeAlias = Callable[[Any, Iterable[tuple[str, torch.Tensor]]], None]
 
 
 class Rehearsed(NamedTuple):
@@ -52,6 +55,29 @@ def load(runner: Any, tensors: Iterable[tuple[str, torch.Tensor]]) -> None:
 
 
 @contextlib.contextmanager
+def updating(runner: Any) -> Iterator[None]:
+    """One of SGLang's own updates, for the block to `load` in."""
+    runner.weight_updater.begin_weight_update()
+    try:
+        with unpacked(runner.model):
+            yield
+    finally:
+        failure = runner.weight_updater.end_weight_update(run_post_load=False)
+        torch.get_device_module(runner.device).synchronize()
+    if failure is not None:
+        raise reshard.InvalidArgument(failure)
+
+
+@contextlib.contextmanager
+def rehearsing(runner: Any) -> Iterator[None]:
+    """The same for tensors without values. The model stays as it was."""
+    with _attributes_restored(runner.model), rehearsal(runner.model):
+        runner.weight_updater.begin_weight_update()
+        unpack(runner.model)
+        yield
+
+
+@contextlib.contextmanager
 def _experts_found_once() -> Iterator[None]:
     """SGLang searches a table for each of an expert's tensors. No mode need see that."""
     if (table := get_global_expert_location_metadata()) is None:
@@ -73,7 +99,7 @@ def _experts_found_once() -> Iterator[None]:
 
 @torch.no_grad()
 def rehearse(
-    runner: Any, tensors: Mapping[str, tuple[tuple[int, ...], torch.dtype]], whose: str
+    runner: Any, tensors: Mapping[str, tuple[tuple[int, ...], torch.dtype]], whose: str, load: Loader = load
 ) -> Rehearsed:
     """The model stays as it was. If a loader fails, this raises `InvalidArgument`."""
     model, reads = runner.model, {name: Reads(name, shape) for name, (shape, _) in tensors.items()}
@@ -84,15 +110,11 @@ def rehearse(
         nonlocal where
         for name, (shape, dtype) in tensors.items():
             where = f" at tensor {name!r}, which has the shape {shape}"
-            # Loaders take a single number out of its tensor.
-            reads[name].is_whole = math.prod(shape) == 1
-            yield name, torch.ones(shape, dtype=dtype) if reads[name].is_whole else sliced(reads[name], dtype)
+            yield name, stand_in(reads[name], dtype)
         where = ""
 
-    with _attributes_restored(model), rehearsal(model):
-        runner.weight_updater.begin_weight_update()
-        unpack(model)
-        state = {name: (_storage(it), it.nbytes) for name, it in model.state_dict().items()}
+    with rehearsing(runner):
+        state = {name: (_storage(it), it.nbytes) for name, it in model.state_dict().items() if not it.is_meta}
         try:
             with _Writes() as writes:
                 load(runner, stand_ins())

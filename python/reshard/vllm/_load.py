@@ -19,6 +19,7 @@ from vllm.utils.cpu_resource_utils import get_cgroup_memory_limit
 import reshard
 from reshard._engines import progress
 from reshard._engines.buffers import marks_of, unfamiliar
+from reshard._engines.drafts import DraftLoad
 from reshard._engines.follower import Follower
 from reshard._engines.forms import Form, ending, forms_of, quantisation_of, tensors_of
 from reshard._engines.live import LiveFollower, Map, learn
@@ -59,6 +60,7 @@ class Load:
         streamed: The tensors that have none, because their loaders need them whole and there is no room.
         forms: The tensors of those versions.
         frozen: The modules that they leave out.
+        drafts: What draft models take of them. Their buffers are among the `shards`.
         proven: Whether a version has been loaded this way.
         map: What stands in for vLLM's reload, once it has been learned.
         may_learn: Whether a map is worth a try.
@@ -73,7 +75,9 @@ class Load:
         known: Mapping[str, Form],
         expected: Collection[str],
         void: Collection[str],
+        drafts: DraftLoad,
     ) -> None:
+        self.drafts = drafts
         self._model, self._layout, self._tensors = model, info.layout, tensors_of(info)
         self._known, self._marks, self._config, self._device = known, marks_of(info), config, device
         self.map: Map | None = None
@@ -120,12 +124,13 @@ class Load:
         check_loaded(info.tensors, all_reads, f"version {info.version}")
         if self.frozen and quantisation_of(config):
             self._check_checkpoint(config)
-        is_all = len(planned) == len(metas) and self._head is None
+        is_all = len(planned) == len(metas) and self._head is None and not drafts.names
         self._copies = self._add_boxes(plan, addresses, planned.values(), device, is_all)
         self._add_sliced([(it, reads[it.name]) for it in metas if it.name in reads], device)
         self._add_whole([it for it in metas if it.name not in planned and it.name not in reads])
         if _reload.is_direct(model):
             self._written |= constants(model) | _without_rows(model)
+        self.shards += drafts.make_buffers(device)
         self._buffers = list(self.shards)
         self.shards += self._head.shards if self._head else []
         self.may_learn = not self.streamed and not _moves_weights(get_current_vllm_config())
@@ -196,6 +201,7 @@ class Load:
     def reload(self, streamed: Iterable[tuple[str, torch.Tensor]] = ()) -> None:
         """All of vLLM's reload from the buffers, for a version that is known to fit. It asks no rank."""
         self._reload(lambda: self.write(streamed))
+        self.drafts.load()
 
     def learn(self, info: reshard.Info) -> None:
         """For all ranks at once, which have just loaded this version."""
@@ -211,11 +217,15 @@ class Load:
             if self._unplanned:
                 self._load((name, tensor(self._stored(name))) for name in self._unplanned)
 
+        def load_all(tensor: Callable[[str], torch.Tensor]) -> None:
+            self._reload(lambda: load(tensor))
+            self.drafts.load(tensor)
+
         self.map = learn(
-            self._model,
+            self.drafts.beside(self._model),
             info,
             self._buffers,
-            lambda tensor: self._reload(lambda: load(tensor)),
+            load_all,
             self.reload,
             logger,
             of_all_ranks=of_all_ranks,
@@ -228,6 +238,7 @@ class Load:
             self.shards = [*self.map.shards, *(self._head.shards if self._head else ())]
             self._buffers, self._copies, self._sliced, self._whole = [], Copies([]), [], {}
             self._places, self._boxes, self._unplanned = [], [], []
+            self.drafts.drop_buffers()
 
     def _reload(self, write: Callable[[], object]) -> None:
         with self.reloading():

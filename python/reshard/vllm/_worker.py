@@ -18,6 +18,7 @@ from reshard.serving import Update
 
 from . import _reload
 from ._adapters import adapters_of, staged_fingerprint
+from ._draft import drafts_of
 from ._log import logger
 from ._patch import arguments_of, replace
 from ._ranks import of_all_ranks
@@ -38,6 +39,7 @@ def extend_worker() -> None:
     ):
         replace(Worker, name, _failing_last)
     replace(Worker, "update_weights", functools.partial(_failing_last, fails_on_all=True))
+    replace(Worker, "initialize_from_config", _find_drafts)
     replace(Worker, "remove_lora", _remove_adapter)
     replace(Worker, "reload_weights", _reloading)
     replace(Worker, "reset_weights", _overwriting)
@@ -82,6 +84,12 @@ def _failing_last(worker: Worker, call: Callable[[], T], *, fails_on_all: bool =
     if any(failures) and worker.rank == ranks - 1:
         raise reshard.Error(next(filter(None, failures)))
     return result
+
+
+def _find_drafts(worker: Worker, call: Callable[[], T]) -> T:
+    """This is the first call after the models are loaded."""
+    worker.weight_transfer_engine.drafts = drafts_of(worker.model_runner)
+    return call()
 
 
 def _overwriting(worker: Worker, call: Callable[[], T]) -> T:

@@ -87,6 +87,7 @@ class Writing:
             self.torn = True
             with on_all_ranks() if all(wishes) else contextlib.nullcontext():
                 _reload.finish(self._model, self._config, self._device)
+                load.drafts.load()
         _reload.outdate_derived(self._model)
         if all(wishes):
             self._loader = self._loader or _Loader(self._model)

@@ -11,7 +11,7 @@ import contextlib
 import functools
 import json
 import threading
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -28,6 +28,7 @@ from reshard import _replica
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline, natural
 from reshard._engines.assuming import start_from
 from reshard._engines.bell import ringing
+from reshard._engines.drafts import Draft, DraftLoad
 from reshard._engines.errand import Errand, Steps, aside
 from reshard._engines.fingerprint import check_fingerprint, fingerprint_of
 from reshard._engines.follower import Ahead, Follower
@@ -60,8 +61,11 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
 
     init_info_cls = InitInfo
     update_info_cls = UpdateInfo
+    #: A draft gets its layers in the target's update, and has none of its own.
     supports_draft_weight_update = False
 
+    #: The draft models that versions have layers for. vLLM gives a back end only the target.
+    drafts: Sequence[Draft] = ()
     #: The engine's `weight_version`, or None while the model has the weights that it started with.
     label: str | None = None
     #: Whether vLLM has unmapped the model's memory, so that to touch it would end the process.
@@ -404,7 +408,8 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         _reload.check_allowed(self.model)
         _reload.keep_biases(self.model)
         with set_current_vllm_config(self.vllm_config):
-            return Load(self.model, self.model_config, self.device, info, known, self._expected, self.void)
+            drafts, config = DraftLoad(self.drafts, info, logger), self.model_config
+            return Load(self.model, config, self.device, info, known, self._expected, self.void, drafts)
 
     def _write(self, load: Load, info: reshard.Info) -> None:
         follower, known = self._follower, self._known or {}

@@ -10,6 +10,7 @@ import torch
 from vllm.config import set_current_vllm_config
 from vllm.distributed import destroy_model_parallel, initialize_model_parallel
 from vllm.lora.worker_manager import LRUCacheWorkerLoRAManager
+from vllm.v1.worker.gpu.spec_decode.eagle.utils import load_eagle_model
 
 from reshard._engines import live
 from reshard._engines.live.reachable import reachable
@@ -140,3 +141,26 @@ def sleep_and_wake(rank: int, level: int) -> None:
 def served(rank: int) -> tuple[bool, int | None]:
     """Whether it is ready, and its version."""
     return not now.engine.torn, now.engine.served()[1]
+
+
+def _draft_of(model: torch.nn.Module, config) -> torch.nn.Module:
+    with set_current_vllm_config(config):
+        return load_eagle_model(model, config)
+
+
+def add_draft(rank: int) -> None:
+    """As a worker with a `speculative_config` does."""
+    now.draft = _draft_of(now.engine.model, now.config)
+    runner = SimpleNamespace(vllm_config=now.config, device=torch.device("cpu"))
+    runner.get_model, runner.get_draft_model = lambda: now.engine.model, lambda: now.draft
+    _worker._find_drafts(
+        SimpleNamespace(weight_transfer_engine=now.engine, model_runner=runner), lambda: None
+    )
+
+
+def unlike_a_cold_start_with_a_draft(rank: int, checkpoint: Path, **options) -> list[str]:
+    cold = base.cold_start(config := base.configure(checkpoint, **options))
+    ours = state(torch.nn.ModuleDict({"target": now.engine.model, "draft": now.draft}))
+    theirs = state(torch.nn.ModuleDict({"target": cold, "draft": _draft_of(cold, config)}))
+    assert sum(it.startswith("draft.") for it in theirs) > 10 and not now.engine.torn
+    return [path for path, it in theirs.items() if path not in ours or not torch.equal(it, ours[path])]

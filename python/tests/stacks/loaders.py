@@ -59,7 +59,7 @@ class Sglang:
         mock.patch.object(type(current_platform), "get_device", return_value="cpu").start()
         self._has_joined = False
 
-    def load(self, folder: Path) -> torch.nn.Module:
+    def load(self, folder: Path, is_draft: bool = False) -> torch.nn.Module:
         from sglang.benchmark import model_batch as their
         from sglang.srt.configs.device_config import DeviceConfig
         from sglang.srt.configs.load_config import LoadConfig
@@ -74,25 +74,26 @@ class Sglang:
         ranks = their.SpawnRanks(world_rank=their.spawn_world_rank(arguments, tp_rank=0, pp_rank=0), gpu_id=0)
         their.publish(arguments, role="scheduler", ranks=ranks)
         their._init_process_global_configs()
-        self.config = their.ModelConfig.from_server_args(arguments)
+        self.config = their.ModelConfig.from_server_args(arguments, is_draft_model=is_draft)
         if not self._has_joined:
             their.bootstrap.init_parallel_runtime(server_args=arguments, device="cpu", dist_port=_free_port())
             self._has_joined = True
         their.bootstrap.init_layer_runtime(model_config=self.config)
-        role = their.ModelRole.TARGET
-        their.install_model_execution_configs(their.resolve_model_execution_configs({role: self.config}))
+        self._role = role = their.ModelRole.DRAFT if is_draft else their.ModelRole.TARGET
+        self._configs = (self._configs if is_draft else {}) | {role: self.config}
+        their.install_model_execution_configs(their.resolve_model_execution_configs(self._configs))
         with their.model_role_scope(role), mock.patch.object(DefaultModelLoader, "postprocess_weights"):
             return get_model(
                 model_config=self.config, load_config=LoadConfig(), device_config=DeviceConfig("cpu")
             )
 
-    def runner(self, folder: Path) -> SimpleNamespace:
-        """What the connector uses of SGLang's `ModelRunner`."""
+    def runner(self, folder: Path, is_draft: bool = False) -> SimpleNamespace:
+        """What the connector uses of SGLang's `ModelRunner`. A draft comes after its target."""
         from sglang.benchmark import model_batch as their
         from sglang.srt.model_loader.loader import DefaultModelLoader as Loader
 
-        model, device = self.load(folder), torch.device("cpu")
-        scope = functools.partial(their.model_role_scope, their.ModelRole.TARGET)
+        model, device = self.load(folder, is_draft), torch.device("cpu")
+        scope = functools.partial(their.model_role_scope, self._role)
 
         def run(step) -> None:
             with scope():

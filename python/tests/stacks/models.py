@@ -29,14 +29,16 @@ def mixture(seed: int, **changes) -> torch.nn.Module:
     return _random(transformers.Qwen3MoeConfig(**sizes | changes), seed)
 
 
-def deepseek(seed: int) -> torch.nn.Module:
+def deepseek(seed: int, **changes) -> torch.nn.Module:
     """SGLang's loader joins two of its tensors, and copies in a pool of threads."""
     sizes = {"intermediate_size": 512, "num_key_value_heads": 4, "q_lora_rank": 128, "kv_lora_rank": 128}
     sizes |= {"n_routed_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 256}
     sizes |= {"first_k_dense_replace": 1, "moe_layer_freq": 1, "n_group": 1, "topk_group": 1}
     rope = {"rope_type": "yarn", "rope_theta": 1e4, "factor": 2.0, "original_max_position_embeddings": 2048}
     router = {"topk_method": "noaux_tc", "scoring_func": "sigmoid"}
-    return _random(transformers.DeepseekV3Config(**SIZES, **sizes, **router, rope_parameters=rope), seed)
+    return _random(
+        transformers.DeepseekV3Config(**SIZES | sizes | changes, **router, rope_parameters=rope), seed
+    )
 
 
 def mixtral(seed: int) -> torch.nn.Module:
@@ -105,7 +107,7 @@ def glm(seed: int, **changes) -> torch.nn.Module:
     """vLLM's model has a head of its own, even if the config ties it. Its router's bias is a buffer."""
     sizes = {"intermediate_size": 512, "num_key_value_heads": 2, "head_dim": 64}
     experts = {"n_routed_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 128}
-    return _random(transformers.Glm4MoeConfig(**SIZES, **sizes, **experts, **changes), seed)
+    return _random(transformers.Glm4MoeConfig(**SIZES | sizes | experts | changes), seed)
 
 
 def ernie(seed: int) -> torch.nn.Module:

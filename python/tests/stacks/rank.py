@@ -110,14 +110,18 @@ def repack(layer, process, moves=False):
 
 
 def configure(checkpoint: Path, **options) -> VllmConfig:
-    return EngineArgs(
+    arguments = EngineArgs(
         model=str(checkpoint),
         dtype="bfloat16",
         skip_tokenizer_init=True,
         enforce_eager=True,
         weight_transfer_config=WeightTransferConfig(backend="reshard"),
         **{"tensor_parallel_size": 2} | options,
-    ).create_engine_config()
+    )
+    # Only vLLM's ordinary runner may have a draft. Neither runs here.
+    is_standalone = "speculative_config" not in options
+    with mock.patch("on_cpus.vllm.Platform.uses_standalone_cpu_model_runner", return_value=is_standalone):
+        return arguments.create_engine_config()
 
 
 def join(rank: int, checkpoint: Path, meeting: Path) -> None:

@@ -17,17 +17,44 @@ from reshard.serving import Update
 
 from . import loaders
 
-now = SimpleNamespace(rank=None, model=None, learning=None, addresses=None)
+now = SimpleNamespace(rank=None, model=None, learning=None, addresses=None, draft=None)
 _engine = functools.cache(loaders.Sglang)
 
 
-def _cold_start(folder: Path) -> SimpleNamespace:
-    (runner := _engine().runner(folder)).weight_updater.end_weight_update(run_post_load=False)
+def _cold_start(folder: Path, is_draft: bool = False) -> SimpleNamespace:
+    (runner := _engine().runner(folder, is_draft)).weight_updater.end_weight_update(run_post_load=False)
     return runner
 
 
-def boot(folder: Path, on_gpu: bool = False) -> None:
+def _draft_worker(target, folder: Path, hot_tokens=None, shares_embedding=True) -> SimpleNamespace:
+    """SGLang's own code shares the target's embedding and head. A pipeline's last stage lacks the first."""
+    from sglang.srt.speculative.eagle_worker_v2 import EagleDraftWorker
+
+    runner = _cold_start(folder, is_draft=True)
+    embedding, head = target.model.get_embed_and_head()
+    if not shares_embedding:
+        (own := runner.model.model.embed_tokens.weight).data.copy_(embedding)
+        embedding = own
+    worker = SimpleNamespace(draft_runner=runner, hot_token_id=hot_tokens)
+    worker.target_worker = SimpleNamespace(model_runner=target)
+    worker.speculative_algorithm = SimpleNamespace(is_eagle3=lambda: False)
+    worker._resolve_shared_embed_and_head = lambda: (embedding, head)
+    with mock.patch("torch.cuda.synchronize"):
+        EagleDraftWorker.init_lm_head(worker)
+    return SimpleNamespace(draft_worker=worker, weight_update_runners=lambda: [("draft", runner)])
+
+
+def _with_draft(model: torch.nn.Module, worker: SimpleNamespace | None) -> torch.nn.Module:
+    return (
+        torch.nn.ModuleDict({"target": model, "draft": worker.draft_worker.draft_runner.model})
+        if worker
+        else model
+    )
+
+
+def boot(folder: Path, on_gpu: bool = False, draft: dict | None = None) -> None:
     runner = _cold_start(folder)
+    now.draft, now.draft_worker = draft, draft and _draft_worker(runner, **draft)
     from reshard.sglang._rank import Rank
 
     if now.rank is not None:
@@ -38,7 +65,7 @@ def boot(folder: Path, on_gpu: bool = False) -> None:
         live, "learn", lambda *it, **more: learn(*it, **more | {"in_place": not on_gpu})
     )
     now.learning.start()
-    scheduler = mock.MagicMock(tp_worker=SimpleNamespace(model_runner=runner))
+    scheduler = mock.MagicMock(tp_worker=SimpleNamespace(model_runner=runner), draft_worker=now.draft_worker)
     scheduler.weight_updater._session = None
     now.rank, now.model = Rank(scheduler), runner.model
     now.addresses = [it.data_ptr() for it in now.model.parameters()]
@@ -110,7 +137,9 @@ def _state(model: torch.nn.Module) -> dict[str, torch.Tensor]:
 
 
 def unlike_a_cold_start(folder: Path) -> list[str]:
-    ours, theirs = _state(now.model), _state(cold := _cold_start(folder).model)
+    runner = _cold_start(folder)
+    cold = _with_draft(runner.model, now.draft and _draft_worker(runner, **now.draft | {"folder": folder}))
+    ours, theirs = _state(_with_draft(now.model, now.draft_worker)), _state(cold)
     assert len(theirs) >= len(list(cold.parameters()))
     return [path for path, it in theirs.items() if path not in ours or not torch.equal(it, ours[path])]
 

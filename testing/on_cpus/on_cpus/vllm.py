@@ -19,7 +19,8 @@ class Platform(CpuPlatform):
 
     @classmethod
     def uses_standalone_cpu_model_runner(cls) -> bool:
-        return True
+        # Only the ordinary runner speculates, and its kernels need Triton's interpreter here.
+        return "TRITON_INTERPRET" not in os.environ
 
     @classmethod
     def check_and_update_config(cls, vllm_config) -> None:
