@@ -26,7 +26,7 @@ from trl.generation.vllm_client import VLLMClient
 from vllm.distributed.weight_transfer.clients import HTTPVLLMWeightSyncClient
 
 import reshard
-from reshard._arguments import natural, refuse
+from reshard._arguments import flag, natural, refuse
 from reshard._following import Running, running_of
 from reshard.vllm._gathered import has_layers_of_peft
 from reshard.vllm._gathered_source import GatheredSource
@@ -47,6 +47,7 @@ def synced(
     timeout: float | None = None,
     frozen: Collection[str] = (),
     running: Running = "recompute",
+    allow_nonfinite: bool = False,
 ) -> type[Trainer]:
     """Return a subclass of a trainer that generates with `use_vllm=True` and `vllm_mode="server"`.
 
@@ -57,8 +58,10 @@ def synced(
         timeout: Seconds for each wait of a sync, such as for the server to plan its first load.
         frozen: The modules that the trainer may lack, as a `Publisher` takes them.
         running: Whether the server's running requests "recompute" their KV cache, "keep" it, or "finish".
+        allow_nonfinite: Publish a step that has a NaN or a new infinity too, as a `Publisher` does with it.
     """
     running_of(running)
+    options = {"frozen": frozen, "allow_nonfinite": flag("allow_nonfinite", allow_nonfinite)}
 
     def __init__(self: Any, *arguments: Any, **keywords: Any) -> None:
         # The constructor refuses any device but CUDA's, for NCCL's sake. `_Sender` checks the server.
@@ -67,7 +70,7 @@ def synced(
         generation = _generation_of(self)
         # TRL would otherwise hand a LoRA adapter to the server through a shared folder.
         generation.lora_sync = False
-        generation._weight_transfer_engine = _Sender(self, model, url, timeout, frozen, running)
+        generation._weight_transfer_engine = _Sender(self, model, url, timeout, options, running)
 
     return type(trainer.__name__, (trainer,), {"__init__": __init__})
 
@@ -82,6 +85,7 @@ class Fleet:
         dtype: What they compute in. f32 weight matrices are published in it.
         quantize: The format that they serve, as a `Publisher` takes it.
         frozen: The modules that the trainer may lack, and that they then keep.
+        allow_nonfinite: Whether they get a step that has a NaN or a new infinity.
     """
 
     model: str
@@ -90,8 +94,10 @@ class Fleet:
     dtype: torch.dtype = torch.bfloat16
     quantize: Any = None
     frozen: Collection[str] = ()
+    allow_nonfinite: bool = False
 
     def __post_init__(self) -> None:
+        flag("allow_nonfinite", self.allow_nonfinite)
         natural("replicas", self.replicas)
 
 
@@ -147,13 +153,13 @@ class _Sender(_Ending):
         model: str,
         url: str | None,
         timeout: float | None,
-        frozen: Collection[str],
+        options: dict[str, Any],
         running: Running,
     ) -> None:
         super().__init__(trainer)
         self._generation = trainer.vllm_generation
         self._init = ReshardTrainerInitInfo(model, url, timeout, rank=trainer.accelerator.process_index)
-        self._init.publisher, self._init.running = {"frozen": frozen}, running
+        self._init.publisher, self._init.running = dict(options), running
         client = self._generation.vllm_client if self._init.is_sender else None
         ((self._url, server),) = broadcast_object_list(
             [client and (client.base_url, client.get_server_info())]
@@ -249,6 +255,7 @@ class _FleetSender(_Ending):
         for fleet in self._fleets:
             source, options = _source_of(self._trainer, fleet.dtype)
             options |= {"quantize": fleet.quantize, "frozen": fleet.frozen}
+            options["allow_nonfinite"] = fleet.allow_nonfinite
             init = ReshardTrainerInitInfo(fleet.model, self._url, self._timeout, publisher=options, rank=rank)
             publishings.append(Publishing(init, source))
             publishings[-1].keywords_for = _merging

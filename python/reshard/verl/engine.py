@@ -16,6 +16,7 @@ from verl.checkpoint_engine.vllm_weight_transfer import (
 )
 
 import reshard
+from reshard._arguments import flag
 from reshard._following import Running, running_of
 
 from . import _fleet, _megatron, _saving
@@ -36,6 +37,7 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
         max_paused: With `follow`, how many replicas may pause at once.
         running: With `follow`, whether running requests "recompute" their KV cache, "keep" it, or "finish".
         frozen: The modules that the trainer may lack, as a `Publisher` takes them.
+        allow_nonfinite: Publish a step that has a NaN or a new infinity too, as a `Publisher` does with it.
     """
 
     vllm_backend = "reshard"
@@ -51,6 +53,7 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
         max_paused: int | None = None,
         running: Running | None = None,
         frozen: Collection[str] = (),
+        allow_nonfinite: bool = False,
         **options: Any,
     ) -> None:
         super().__init__(bucket_size, **options)
@@ -64,7 +67,8 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
             )
         if running is not None:
             running_of(running)
-        self._settings, self._follow, self._frozen = (model, url, timeout), follow, frozen
+        self._settings, self._follow = (model, url, timeout), follow
+        self._options = {"frozen": frozen, "allow_nonfinite": flag("allow_nonfinite", allow_nonfinite)}
         self._is_dtype_given = "rollout_dtype" in options
         #: What has published the last sync, and its step.
         self._last: tuple[Publishing, int | None] | None = None
@@ -114,7 +118,7 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
                     # A quantiser's scales are f32 matrices, and must stay so.
                     return exported if _quantises(engine) else precision.cast(exported)
 
-            init.publisher["frozen"] = self._frozen
+            init.publisher |= self._options
             kind = _fleet.Sender if self._follow else TrainerEngine
             self._trainer_engine = kind(init, self._client, source)
         return self._trainer_engine

@@ -416,6 +416,23 @@ def test_a_frozen_part_that_the_trainer_lacks_stays_as_the_server_has_it(
     assert not any(".layers.0." in name for name in store.info(model).tensors)
 
 
+@pytest.mark.parametrize("kind", ["grpo", "fleet"])
+def test_a_nan_is_published_only_if_it_is_allowed(server, checkpoint, store, model, tmp_path, kind):
+    def commit(allowed: bool) -> int:
+        trainer = trl_job.make(
+            checkpoint, server.url, model, tmp_path, kind, adapter={"allow_nonfinite": allowed}
+        )
+        trainer.model.model.norm.weight.data[3] = torch.nan
+        if kind == "grpo":
+            return trainer.vllm_generation._weight_transfer_engine._engine._commit(1)
+        fleet = reshard.trl.Fleet(model, replicas=0, allow_nonfinite=allowed)
+        return reshard.trl._FleetSender(trainer, [fleet], None, None)._publishings[0].commit(1)
+
+    with pytest.raises(reshard.Error, match=r"model\.norm"):
+        commit(False)
+    assert commit(True) == store.latest(model)
+
+
 def test_a_quantised_server_is_refused_only_if_its_format_cannot_be_made(server, checkpoint, model, tmp_path):
     info = VLLMClient(base_url=server.url).get_server_info()
     info["model_config"]["quantization"] = "fp8"

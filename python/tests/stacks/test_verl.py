@@ -1,6 +1,7 @@
 """verl's own workers and servers, and vLLM's client for Ray."""
 
 import asyncio
+import contextlib
 import functools
 import json
 import re
@@ -97,6 +98,24 @@ def test_matrices_are_stored_in_the_dtype_that_the_replicas_name(store, model, s
         asyncio.run(engine.send_weights(trainer))
         engine._shutdown_trainer_engine()
     assert {it.dtype for it in store.info(model).tensors.values() if len(it.shape) > 1} == {stored}
+
+
+@pytest.mark.parametrize("allowed", [False, True])
+def test_a_nan_is_published_only_if_it_is_allowed(store, model, allowed):
+    from reshard.verl.engine import CheckpointEngine
+
+    trainer = SimpleNamespace(module=llama(0), engine_config=SimpleNamespace(strategy="fsdp2"))
+    trainer.module.model.norm.weight.data[3] = torch.nan
+    engine = CheckpointEngine(1, model, follow=True, allow_nonfinite=allowed)
+    engine.configure_targets(
+        [mock.Mock(**{"collective_rpc.remote.return_value": [{"dtype": "bfloat16"}]})], [1]
+    )
+    refusal = contextlib.nullcontext() if allowed else pytest.raises(reshard.Error, match=r"model\.norm")
+    with mock.patch("ray.get", lambda answers, timeout=None: answers):
+        with refusal:
+            asyncio.run(engine.send_weights(trainer))
+            assert store.latest(model) == 1
+        engine._shutdown_trainer_engine()
 
 
 @pytest.mark.parametrize("mode", ["sync", "colocate_async"])

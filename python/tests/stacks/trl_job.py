@@ -13,14 +13,16 @@ import trl
 import reshard.trl
 
 
-def make(checkpoint, server, name, folder, kind, lora=False, timeout=None, frozen=(), **changes):
+def make(
+    checkpoint, server, name, folder, kind, lora=False, timeout=None, frozen=(), adapter=None, **changes
+):
     trainer, config = (
         (trl.RLOOTrainer, trl.RLOOConfig) if kind == "rloo" else (trl.GRPOTrainer, trl.GRPOConfig)
     )
     if kind == "fleet":
         trainer = reshard.trl.published(trainer, reshard.trl.Fleet(name, replicas=1), timeout=timeout)
     else:
-        trainer = reshard.trl.synced(trainer, name, timeout=timeout, frozen=frozen)
+        trainer = reshard.trl.synced(trainer, name, timeout=timeout, frozen=frozen, **adapter or {})
     options = {"use_vllm": True, "vllm_mode": "server", "vllm_server_base_url": server, "max_steps": 3}
     options |= {"per_device_train_batch_size": 2, "num_generations": 2, "max_completion_length": 8}
     options |= {
