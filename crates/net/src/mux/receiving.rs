@@ -115,6 +115,8 @@ pub(super) struct Receiver {
     /// Since when that frame has been left to its stream.
     offered: Option<Instant>,
     is_grace_watched: bool,
+    /// Whether the last read has found the socket empty. A stream that was offered its frame then would only come in vain.
+    is_dry: bool,
     spare_widening: usize,
     is_long: Option<bool>,
     pub heard: Instant,
@@ -132,6 +134,7 @@ impl Receiver {
             left: 0,
             offered: None,
             is_grace_watched: false,
+            is_dry: false,
             spare_widening: WIDENING_BYTES,
             is_long: None,
             heard: Instant::now(),
@@ -163,8 +166,10 @@ impl State {
             let read = match slot {
                 _ if left == 0 => self.read_header(),
                 Some(slot) if !slot.inflow.is_lagging && (left >= MIN_DIRECT_BYTES) => {
-                    wake(&mut slot.inflow.reader);
-                    self.offer();
+                    if !(self.receiver.is_dry && self.is_empty()?) {
+                        wake(&mut self.slot(stream).inflow.reader);
+                        self.offer();
+                    }
                     return Ok(());
                 }
                 _ => self.put_aside(),
@@ -185,7 +190,8 @@ impl State {
         let (coming, context) =
             (wire.sure_to_come(self.receiver.left), &mut Context::from_waker(&self.driver));
         self.receiver.offered = None;
-        Ok(wire.socket.poll_ready(context, Interest::READABLE, coming)?.is_pending())
+        self.receiver.is_dry = wire.socket.poll_ready(context, Interest::READABLE, coming)?.is_pending();
+        Ok(self.receiver.is_dry)
     }
 
     fn offer(&mut self) {
@@ -226,7 +232,7 @@ impl State {
     }
 
     fn hear(&mut self) {
-        (self.receiver.heard, self.silent_since) = (Instant::now(), None);
+        (self.receiver.heard, self.receiver.is_dry, self.silent_since) = (Instant::now(), false, None);
     }
 
     fn put_aside(&mut self) -> io::Result<()> {

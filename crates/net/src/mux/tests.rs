@@ -137,6 +137,26 @@ async fn a_stream_that_waited_alone_joins_the_queue_that_another_begins() {
 }
 
 #[tokio::test]
+async fn a_stream_is_not_woken_while_the_rest_of_its_frame_is_on_its_way() {
+    let ((mux, mut peer), woken) = (client(), Arc::<Woken>::default());
+    let (mut stream, waker) = (open(&mux, Load::MESSAGES).unwrap(), Waker::from(woken.clone()));
+    let (frame, mut body) = (data(1, 100_000), vec![0; 100_000]);
+    peer.write(&frame[..HEADER_BYTES + 100], &[], None).await.unwrap();
+    poll_fn(|context| stream.poll_ready(context, Interest::READABLE, 0)).await.unwrap();
+    assert_eq!(stream.try_read(&mut body).unwrap(), 100);
+    assert!(stream.try_read(&mut body).is_err());
+    assert!(stream.poll_ready(&mut Context::from_waker(&waker), Interest::READABLE, 0).is_pending());
+    mux.state.lock().advance();
+    assert!(!woken.0.load(Relaxed));
+    let mut stream = Stream::new(Box::new(stream), Duration::MAX);
+    tokio::try_join!(
+        stream.read_exact(&mut body[100..]),
+        peer.write(&frame[HEADER_BYTES + 100..], &[], None)
+    )
+    .unwrap();
+}
+
+#[tokio::test]
 async fn a_stream_without_credit_takes_no_life_from_the_others() {
     let (mux, mut peer) = client();
     let (busy, mut unread) = (fill(&mux), open(&mux, Load::MESSAGES).unwrap());
