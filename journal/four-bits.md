@@ -54,7 +54,22 @@ Four matrices of 4,096 × 4,096, with 2% of the elements moved by one unit:
 
 The goal was a tenth. On a disk this small model misses it, at 13 to 21%, because each delta's file has about 20 kB of header and parity, and a small rank has small extents. With extents of 32 MiB that works out at 4 to 10%.
 
+## Experts in an engine
+
+vLLM's `emulation` back end selects, loads and processes experts in all three formats, and torch stands in only for its products. With that a server followed a Qwen3-MoE in each format, answered as the export's values do, and after a return to its first weights answered exactly as at its cold start.
+MXFP4 and INT4 needed no change. INT4's emulation turns the codes into bf16 as it loads, which the [map](live-weights.md) replays.
+
+**NVFP4 lost its map for good as soon as a second scale moved.** vLLM asks whether the scales of the layers that it fuses are equal. With noise they weren't, and with the version they were, so the scales counted as values that the loader decides by, and were fixed.
+
+| Option | |
+|---|---|
+| Learn a new map after each such change | It costs a whole read and three loads, for a step that changes a few numbers. |
+| **Record again with one constant in all such tensors** | Chosen. The loader then decides as it does for any version whose scales agree, so a new scale is an ordinary replay. The constant isn't the version's value, so the check keeps its strength. A loader that reads the number itself needs a third recording. |
+
+That third kind, such as a KV cache's scale, now gets the first option too. A value that changed in every version would then be learned in vain each time, so each map that serves no update doubles the wait for the next.
+Under expert parallelism only one rank saw the change, and vLLM's ranks learned only all together. A loader that has had a map calls no collective on weights, so a rank now learns later maps alone.
+
 ## What is left
 
 The arithmetic is plain torch, with about a dozen passes over each batch. No GPU has run it.
-With their choice of kernel stubbed out, vLLM 0.36's loaders read the experts of Qwen2-MoE, Qwen3-MoE, Mixtral, DeepSeek-V3, GLM-4.5, MiniMax-M2 and OLMoE rightly in all three formats. No engine has served or updated such experts.
+With their choice of kernel stubbed out, vLLM 0.36's loaders read the experts of Qwen2-MoE, Qwen3-MoE, Mixtral, DeepSeek-V3, GLM-4.5, MiniMax-M2 and OLMoE rightly in all three formats.

@@ -16,6 +16,7 @@ from sglang.srt.runtime_context import get_exec
 
 import reshard
 from reshard._engines.forms import Form, check_form, forms_in, forms_of, quantisation_of
+from reshard._engines.live import Backoff
 from reshard._engines.settings import Settings
 from reshard._torch.peft.adapter_files import config_size
 from reshard._torch.quantising.served import check_format, check_loaded
@@ -41,6 +42,7 @@ class Served:
         settings: What a version's config must agree with.
         is_void: Whether the model holds no weights, so that a version may leave out none as frozen.
         may_learn: Whether a map could follow its loads.
+        backoff: When it next learns one.
     """
 
     def __init__(self, runner: Any) -> None:
@@ -48,7 +50,7 @@ class Served:
         self.known = forms_in(config.model_path, config.revision)
         self.settings = Settings(config.hf_config, config.model_path, config.revision)
         self.is_void = self._is_random = runner.load_config.load_format == "dummy"
-        self.may_learn = not _moves_weights()
+        self.may_learn, self.backoff = not _moves_weights(), Backoff()
 
     def obstacle(self) -> str | None:
         """Why this engine can take no version at all."""

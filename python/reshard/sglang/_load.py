@@ -138,10 +138,12 @@ class Load:
             follower.write()
             try:
                 if (reason := self.map.why_void()) is None:
-                    return self.map.write()
+                    self.map.write()
+                    return self._served.backoff.note_patch()
                 self._served.may_learn &= not self.map.has_moved()
             except live.Diverged as error:
-                reason, self._served.may_learn = str(error), False
+                reason = str(error)
+                self._served.backoff.note_divergence()
             logger.warning("reshard runs SGLang's own update, since %s", reason)
             unfit, self.map = self.map, None
             if unfit.is_in_place:

@@ -192,7 +192,12 @@ class Rank:
             if isinstance(follower, LiveFollower) and not load.is_in_place:
                 self._drop_in_place()
             return
-        if self._served.may_learn and load.may_learn and not was_disturbed:
+        if (
+            self._served.backoff.count_load()
+            and self._served.may_learn
+            and load.may_learn
+            and not was_disturbed
+        ):
             load.reload_and_learn(info)
         else:
             load.reload()

@@ -37,7 +37,6 @@ from ._copies import Copies
 from ._experts import Experts
 from ._fit import check_reads, constants, head_from_embedding
 from ._log import logger
-from ._ranks import of_all_ranks
 from ._rehearsal import UNFORESEEABLE, reads_of
 
 #: A rank keeps whole tensors only within this share of its host's memory, so that eight ranks leave half.
@@ -203,8 +202,8 @@ class Load:
         self._reload(lambda: self.write(streamed))
         self.drafts.load()
 
-    def learn(self, info: reshard.Info) -> None:
-        """For all ranks at once, which have just loaded this version."""
+    def learn(self, info: reshard.Info, of_all_ranks: Callable[[Any], list[Any]]) -> None:
+        """For the ranks that learn together, which have just loaded this version."""
 
         def load(tensor: Callable[[str], torch.Tensor]) -> None:
             self._follow_moves()

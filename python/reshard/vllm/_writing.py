@@ -13,12 +13,12 @@ from vllm.model_executor.model_loader.reload import start_reload
 
 import reshard
 from reshard._engines.follower import Follower
-from reshard._engines.live import Diverged
+from reshard._engines.live import Backoff, Diverged
 
 from . import _reload
 from ._load import Load
 from ._log import logger
-from ._ranks import on_all_ranks
+from ._ranks import of_all_ranks, on_all_ranks
 
 
 class Writing:
@@ -32,9 +32,8 @@ class Writing:
 
     def __init__(self, model: torch.nn.Module, config: ModelConfig, device: torch.device) -> None:
         self._model, self._config, self._device = model, config, device
-        self.torn = self.was_disturbed = False
-        #: Whether a version has shown that this model's loader decides by values.
-        self._has_diverged = False
+        self.torn = self.was_disturbed = self._has_had_a_map = False
+        self._backoff = Backoff()
         self._loader: _Loader | None = None
 
     def patch(self, load: Load, follower: Follower | None, version: int, plan: Callable[[], Load]) -> None:
@@ -49,11 +48,12 @@ class Writing:
             try:
                 reason = "other code has loaded weights" if self._loader.has_run else load.map.why_void()
                 if reason is None:
-                    return load.map.write()
+                    load.map.write()
+                    return self._backoff.note_patch()
                 logger.warning("reshard runs vLLM's own reload, since %s", reason)
             except Diverged as error:
-                logger.warning("reshard runs vLLM's own reload from now on, since %s", error)
-                self._has_diverged = True
+                logger.warning("reshard runs vLLM's own reload, since %s", error)
+                self._backoff.note_divergence()
             own, load.map = load.map, None
             with own.replaced():
                 if own.is_in_place:
@@ -69,8 +69,12 @@ class Writing:
         known: Collection[str],
         void: Collection[str],
     ) -> None:
-        """Load the buffers, and then learn a map if every rank can use one."""
-        would_learn = load.may_learn and not (self.was_disturbed or self._has_diverged)
+        """Load the buffers, and then learn a map.
+
+        All ranks learn the first together, since a loader may call collectives. None that does gets a map, so
+        a rank learns later ones by itself if the others still have theirs.
+        """
+        would_learn = self._backoff.count_load() and load.may_learn and not self.was_disturbed
         self.was_disturbed = False
         # Only a load can show that these tensors are the model's, so the first is made to be taken back.
         guarded = not load.proven and _reload.is_direct(self._model)
@@ -89,9 +93,10 @@ class Writing:
                 _reload.finish(self._model, self._config, self._device)
                 load.drafts.load()
         _reload.outdate_derived(self._model)
-        if all(wishes):
+        if all(wishes) or (would_learn and self._has_had_a_map):
             self._loader = self._loader or _Loader(self._model)
-            load.learn(info)
+            load.learn(info, of_all_ranks if all(wishes) else lambda it: [it])
+            self._has_had_a_map = load.map is not None
             self._loader.has_run = False
 
 

@@ -102,20 +102,24 @@ def test_a_version_that_the_loader_would_decide_otherwise_for_is_left_to_it(rank
     nudge(trainer, by=0.1)
     step(compares=False)
     assert "reload" not in ways(ranks)
-    for _ in range(2):
-        trainer.model.norm.weight[0] += 1
+    found = []
+    for changes in (1, 1, 1, 1, 0, 0, 1, 0):
+        trainer.model.norm.weight[0] += changes
         nudge(trainer, by=0.1)
-        assert step() == [] and ways(ranks) == ["reload"] * 2
+        assert step() == []
+        found.append(ways(ranks).count("reload"))
+    # A map that has served is learned again at once. The one that hasn't makes the next wait.
+    assert found == [2, 0, 2, 2, 0, 0, 2, 0]
 
 
 @pytest.mark.parametrize("on_gpu", [False, True])
-def test_a_rank_whose_weight_was_replaced_reloads_alone(ranks, following, on_gpu):
+def test_a_rank_whose_weight_was_replaced_reloads_and_learns_alone(ranks, following, on_gpu):
     step = following(trainer := llama(0), on_gpu=on_gpu)
     ranks.run(live_rank.replace_a_weight, 1)
-    for _ in range(2):
+    usual = "copies" if on_gpu else "in place"
+    for way in ("reload", usual, usual):
         nudge(trainer, by=0.1)
-        assert step() == []
-    assert ways(ranks) == ["copies" if on_gpu else "in place", "reload"]
+        assert step() == [] and ways(ranks) == [usual, way]
 
 
 @pytest.mark.parametrize(("level", "on_gpu"), [(1, False), (2, False), (2, True)])

@@ -1,7 +1,8 @@
 """Patching an engine's weights where it computes. See `journal/live-weights.md`."""
 
+from .backoff import Backoff
 from .follower import LiveFollower
 from .learning import learn
 from .map import Diverged, Map
 
-__all__ = ["Diverged", "LiveFollower", "Map", "learn"]
+__all__ = ["Backoff", "Diverged", "LiveFollower", "Map", "learn"]

@@ -26,10 +26,13 @@ from .tape import Tape, Unfollowable
 #: Runs the engine's whole update on this thread. Its argument gives a whole host tensor for a name.
 Load: TypeAlias = Callable[[Callable[[str], torch.Tensor]], None]
 
-#: A loader may decide by the values of tensors up to this size, such as scales. Those are then fixed.
+#: A loader may decide by the values of tensors up to this size, such as scales. Those then all get one
+#: value, since it may only ask whether they are equal. If it still decides otherwise, they are fixed.
 FIXED_BYTES = 1 << 16
 #: The noise repeats after so many elements, and each tensor starts at one of `STARTS` places in it.
 PERIOD, STARTS = 65521, 61
+#: That one value.
+EVEN_NOISE = 1.2109375
 
 
 def learn(
@@ -51,24 +54,30 @@ def learn(
     Args:
         in_place: Whether a reader can patch the model's own memory.
     """
-    (own, reason), fixed = _reference(model), set[str]()
+    (own, reason), even, fixed = _reference(model), set[str](), set[str]()
     if reasons := list(filter(None, of_all_ranks(reason))):
         log.warning(_FALLS_BACK, reasons[0])
         return None
-    for _ in range(2):
+    for _ in range(3):
         made, reason, is_final = None, None, False
         try:
             with _uncollected():
                 made = Map(
-                    _recorded(info, buffers, load, fixed), model, info, buffers, fixed, in_place=in_place
+                    _recorded(info, buffers, load, even, fixed),
+                    model,
+                    info,
+                    buffers,
+                    fixed,
+                    in_place=in_place,
                 )
             made.write()
             found = _state(model)
             if wrong := [path for path, it in own.items() if found.get(path) != it]:
                 raise Unfollowable(f"a replay of it gives other values in {listed(wrong)}")
         except Diverged as error:
-            fixed |= set(error.names)
-            reason, is_final = str(error), any(_nbytes(info.tensors[it]) > FIXED_BYTES for it in fixed)
+            fixed |= even & set(error.names)
+            even |= set(error.names)
+            reason, is_final = str(error), any(_nbytes(info.tensors[it]) > FIXED_BYTES for it in even)
         except Exception as error:
             # An engine's code may raise anything for values that no model would have.
             reason, is_final = str(error) if isinstance(error, Unfollowable) else repr(error), True
@@ -110,7 +119,9 @@ def _uncollected() -> Iterator[None]:
         yield
 
 
-def _recorded(info: reshard.Info, buffers: Sequence[Shard], load: Load, fixed: Collection[str]) -> Tape:
+def _recorded(
+    info: reshard.Info, buffers: Sequence[Shard], load: Load, even: Collection[str], fixed: Collection[str]
+) -> Tape:
     tape, noise, real = Tape(), _Noise(info), by_tensor(info, buffers if fixed else ())
 
     def tensor(name: str) -> torch.Tensor:
@@ -120,6 +131,8 @@ def _recorded(info: reshard.Info, buffers: Sequence[Shard], load: Load, fixed: C
             made = noise.like(it)
             if it.name in fixed:
                 fill([Shard(it.name, made := made.clone())], real[it.name])
+            elif it.name in even:
+                made = torch.full_like(made, EVEN_NOISE)
             return tape.source(it.name, made)
 
     with torch.no_grad(), tape:
