@@ -9,7 +9,9 @@ import signal
 import socket
 import subprocess
 import sys
+import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import huggingface_hub
@@ -159,9 +161,28 @@ class Replica:
     def kill(self) -> None:
         processes, self._processes = self._processes, []
         for process in processes:
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(process.pid, signal.SIGKILL)
-            process.wait()
+            end_group(process)
+
+
+def end_group(process: subprocess.Popen) -> None:
+    with contextlib.suppress(ProcessLookupError):
+        os.killpg(process.pid, signal.SIGKILL)
+    process.wait()
+
+
+@contextlib.contextmanager
+def cluster() -> Iterator[Path]:
+    """Runs `reshard up` in a new folder, for this process and its children."""
+    with tempfile.TemporaryDirectory(prefix="reshard-") as folder:
+        os.environ["RESHARD_RUNTIME_DIR"] = f"{folder}/run"
+        with subprocess.Popen(
+            ["reshard", "up", "--json", f"--dir={folder}/cluster"], stdout=subprocess.PIPE
+        ) as up:
+            try:
+                os.environ["RESHARD_URL"] = json.loads(up.stdout.readline())["url"]
+                yield Path(folder)
+            finally:
+                up.terminate()
 
 
 def leave_the_network(checkpoint: str | None) -> None:

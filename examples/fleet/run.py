@@ -9,19 +9,15 @@ answer must name the version of its step, and each replica must end with the wei
 import _thread
 import argparse
 import contextlib
-import json
 import os
-import subprocess
 import sys
-import tempfile
 import threading
 import time
-from collections.abc import Iterator
 from pathlib import Path
 
 import torch
 from datasets import Dataset
-from replicas import KINDS, Kind, Replica, leave_the_network
+from replicas import KINDS, Kind, Replica, cluster, leave_the_network
 from router import Router
 from transformers import PrinterCallback, TrainerCallback
 from trl import GRPOConfig, GRPOTrainer
@@ -118,21 +114,6 @@ class Operator(TrainerCallback):
             time.sleep(1)
         print(failure, file=sys.stderr)
         _thread.interrupt_main()
-
-
-@contextlib.contextmanager
-def cluster() -> Iterator[Path]:
-    """Runs `reshard up` in a new folder, for this process and its children."""
-    with tempfile.TemporaryDirectory(prefix="reshard-") as folder:
-        os.environ["RESHARD_RUNTIME_DIR"] = f"{folder}/run"
-        with subprocess.Popen(
-            ["reshard", "up", "--json", f"--dir={folder}/cluster"], stdout=subprocess.PIPE
-        ) as up:
-            try:
-                os.environ["RESHARD_URL"] = json.loads(up.stdout.readline())["url"]
-                yield Path(folder)
-            finally:
-                up.terminate()
 
 
 def main() -> None:
