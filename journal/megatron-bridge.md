@@ -59,7 +59,15 @@ Qwen3, Mistral, OLMoE, GLM-4.7-Flash, MiniMax-M2, ERNIE 4.5, EXAONE-MoE, HY-V3, 
 - Bridge leaves out the embedding's copy on an MTP layer's stage. A task with no result counts as computed, since a hook may have kept its tensor for later, so that copy made each publish call Bridge for nothing. Computed tasks that yield nothing are now dropped.
 - The tests' environment first had PyPI's torch, and took 6 GB. With conda-forge's build for CPUs, and empty modules for Megatron's Triton kernels, it takes under 3.
 
+## From the optimiser to two engines
+
+`examples/fleet/mixture.py` takes Adam's steps on two ranks, in f32, and vLLM and SGLang follow in bf16 from a dummy start. The median gap to the trainer's log-probabilities was 0.004 to 0.015 in three steps, and 0.57 to 1.43 to its next weights.
+The example's first run was refused at its second version, rightly: without Megatron's `finalize_model_grads`, the two ranks' copies of a head's norm had drifted apart.
+
 ## verl
 
 verl's Megatron engine publishes the same source. Where the recording is refused, it falls back to the gathered export that it used before, which is what verl's own back ends send.
 verl's colocated trainers replace any back end with their own. To publish from there would add a sync that none of the job's replicas reads, so we refuse at verl's check of its config, and name the setting.
+
+CI runs `main_ppo` itself for three steps of GRPO, with FSDP2. With verl's one batch of warm-up every later sample is a step old, and 0.7 to 0.9 from the trainer's log-probabilities, which would hide a wrong weight.
+So the test has no warm-up and `max_behind=0`, and every step must be within 0.1. verl names TransferQueue 0.1.12, and the newest that we could install is 0.1.11.

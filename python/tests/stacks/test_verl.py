@@ -27,6 +27,7 @@ from .verl_job import THE_LINE
 ALONE = ["unshare", "--map-root-user", "--net", "--pid", "--fork", "--mount-proc", "--kill-child"]
 LORA = ["actor_rollout_ref.model.lora_rank=8", "actor_rollout_ref.model.lora.merge=true"]
 NAME = "+actor_rollout_ref.rollout.checkpoint_engine.engine_kwargs.reshard.model=team-a"
+ON_POLICY = "+actor_rollout_ref.rollout.checkpoint_engine.engine_kwargs.reshard.max_behind=0"
 SMALL = [
     f"actor_rollout_ref.{it}"
     for it in (
@@ -81,6 +82,17 @@ def test_one_line_has_a_replica_follow_the_trainer(tmp_path, settings, name):
         # The server also computes with them. One token's error can pass this bound by bf16's noise alone, so
         # these are mean errors.
         assert sync["after"] < 0.03 < sync["before"]
+
+
+@pytest.mark.timeout(1800)
+def test_a_whole_loop_trains_on_what_a_following_replica_generates(tmp_path):
+    seen = seen_by("verl_loop", tmp_path, THE_LINE, *FOLLOW, ON_POLICY)
+    assert seen["last"] == [4, 3, True]
+    assert [it["checkpoint_engine/version"] for it in seen["steps"]] == [2, 3, 4]
+    for step in seen["steps"]:
+        assert step["training/off_policy/trajectory_staleness/max"] == 0 < step["actor/grad_norm"]
+        # With the weights of the step before, this is 0.6 or more.
+        assert step["training/rollout_logprobs_diff_mean"] < 0.1
 
 
 @pytest.mark.parametrize(

@@ -53,9 +53,12 @@ SETTINGS = """
 """
 
 
+def in_rollouts_section(lines: list[str]) -> list[str]:
+    return ["+" * it.startswith("+") + "actor_rollout_ref." + it.lstrip("+") for it in lines]
+
+
 def configure(checkpoint: str, overrides: list[str]):
-    lines = [*SETTINGS.split(), f"model.path={checkpoint}"]
-    lines = ["+" * it.startswith("+") + "actor_rollout_ref." + it.lstrip("+") for it in lines]
+    lines = in_rollouts_section([*SETTINGS.split(), f"model.path={checkpoint}"])
     with hydra.initialize_config_module("verl.trainer.config", version_base=None):
         return hydra.compose("ppo_trainer", lines + overrides).actor_rollout_ref
 
