@@ -13,6 +13,7 @@ from types import ModuleType
 from typing import TYPE_CHECKING
 
 from . import _native
+from ._diff import Diff, TensorDiff
 from ._errors import Conflict, Denied, Error, Full, InvalidArgument, Lost, NotFound, Timeout, Unavailable
 from ._fleet import ReaderStatus
 from ._following import Follower, ReplicaStatus, ReplicaUpdate
@@ -29,6 +30,7 @@ __all__ = [
     "Commit",
     "Conflict",
     "Denied",
+    "Diff",
     "Error",
     "Follower",
     "Full",
@@ -46,6 +48,7 @@ __all__ = [
     "Shard",
     "Staged",
     "Store",
+    "TensorDiff",
     "TensorInfo",
     "Timeout",
     "Traffic",

@@ -23,6 +23,7 @@ from ._arguments import (
 )
 from ._claims import Claims, Token
 from ._closing import ClosingAfterCommits
+from ._diff import Diff, describe_diff
 from ._errors import InvalidArgument, NotFound
 from ._fleet import ReaderStatus
 from ._following import Follower, Running, running_of
@@ -367,6 +368,14 @@ class Store(ClosingAfterCommits):
     def info(self, model: str, version: int | str | None = None, *, timeout: float | None = None) -> Info:
         """Describe a version, by default the latest."""
         return describe(self._native.info(_model(model), selector(version), seconds(timeout, ASK_TIMEOUT)))
+
+    def diff(self, model: str, a: int | str, b: int | str, *, timeout: float | None = None) -> Diff:
+        """Count each tensor's elements that differ between two versions, in either order.
+
+        It pulls only the deltas between them where the stores have those, and reads the rest in batches.
+        """
+        versions, limit = (named("a", a), named("b", b)), seconds(timeout, TRANSFER_TIMEOUT)
+        return describe_diff(*self._native.diff(_model(model), versions, limit))
 
     def latest(self, model: str, *, timeout: float | None = None) -> int | None:
         """Return the highest number that the model has committed, or None before its first commit."""

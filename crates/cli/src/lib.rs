@@ -6,6 +6,7 @@ mod credential;
 mod files;
 mod follow;
 mod format;
+mod help;
 mod init;
 mod inspect;
 mod job;
@@ -63,6 +64,8 @@ enum Command {
     Ls(inspect::LsArgs),
     /// Explain a version: its layout, where its bytes are, and its slowest hosts
     Show(inspect::ShowArgs),
+    /// Count each tensor's elements that differ between two versions
+    Diff(inspect::DiffArgs),
     /// Show health, copies, holds and open publishes
     Status(inspect::StatusArgs),
     /// List a model's open readers, and how far behind each is
@@ -125,7 +128,7 @@ enum Command {
 /// as `["/usr/bin/reshard"]` or `["python3", "-m", "reshard"]`: `up` and `bench` start processes with it.
 /// It takes over SIGINT and SIGTERM, so the process should exit when it returns.
 pub fn main(args: Vec<OsString>, program: Vec<OsString>) -> u8 {
-    let command = paths::local_only(Command::command())
+    let command = paths::local_only(help::grouped(Command::command()))
         .try_get_matches_from(["reshard".into()].into_iter().chain(args.clone()))
         .and_then(|matches| Command::from_arg_matches(&matches));
     let is_server = matches!(command, Ok(Command::Node(_) | Command::Up(_) | Command::Follow(_)));
@@ -180,6 +183,7 @@ fn run(command: Command, program: Vec<OsString>, words: Vec<OsString>) -> Result
         Command::BenchWorker(args) => reshard_bench::worker(args).map(|()| 0),
         Command::Ls(args) => runtime::run(inspect::ls(args)),
         Command::Show(args) => runtime::run(inspect::show(args)),
+        Command::Diff(args) => runtime::run(inspect::diff(args)),
         Command::Status(args) => runtime::run(inspect::status(args)),
         Command::Readers(args) => runtime::run(inspect::readers(args)),
         Command::Follow(args) => runtime::block_on(follow::follow(args)).map(|()| 0),

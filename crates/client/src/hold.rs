@@ -186,6 +186,12 @@ impl Held {
         destinations.copy(&window).map_err(|failed| failed.error)
     }
 
+    /// Its hold, and where its extents are.
+    pub(crate) async fn resolved(&self) -> Result<(HoldId, &Resolved)> {
+        let resolve = || Box::pin(self.store.session().resolve_same(&self.model, &self.version, self.id));
+        Ok((self.id, self.resolved.get_or_try_init(resolve).await?))
+    }
+
     fn fill(&self, staging: Loan) -> impl Future<Output = Result<Loan>> + use<> {
         let (session, resolved) = (self.store.session().clone(), self.resolved.clone());
         let (model, version, id) = (self.model.clone(), self.version.clone(), self.id);

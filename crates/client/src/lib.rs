@@ -27,6 +27,7 @@
 
 mod archive;
 mod claim;
+mod diff;
 mod errands;
 mod fleet;
 mod hold;
@@ -49,6 +50,7 @@ mod writer;
 
 pub use archive::ArchiveOptions;
 pub use claim::Succession;
+pub use diff::{Diff, TensorDiff};
 pub use fleet::{BeingWritten, Listing, ListingOptions, NotApplied};
 pub use hold::{Held, Tensor};
 pub use memory::{Device, DeviceMemory, PatchSet, Patched, Pieces, Prior, ViewMemory, Window, WriteError};

@@ -25,6 +25,8 @@ mod class;
 #[forbid(unsafe_code)]
 mod codec;
 #[forbid(unsafe_code)]
+mod counts;
+#[forbid(unsafe_code)]
 mod cut;
 #[forbid(unsafe_code)]
 mod cutter;
@@ -96,6 +98,7 @@ mod weave;
 pub use apply::ApplyPlan;
 pub use changes::{Delta, Lanes};
 pub use checksums::{Checksums, Summed, chunk_checksum};
+pub use counts::{ChangeCounts, count_changed};
 pub use cutter::Cutter;
 pub use declaration::Declaration;
 pub use demand::Demand;

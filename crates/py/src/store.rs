@@ -1,6 +1,6 @@
 //! The handle on a cluster.
 
-use std::{ops::Deref, path::PathBuf};
+use std::{ops::Deref, path::PathBuf, sync::Arc};
 
 use pyo3::prelude::*;
 use reshard_client::{
@@ -21,6 +21,9 @@ use crate::{
 
 /// A reader's name, host, version and state.
 type ReaderStatus = (String, String, Option<u64>, &'static str);
+
+/// A tensor's name, status, changed elements and elements, and whether it is the same alias in both versions.
+type TensorDiff = (String, &'static str, Option<u64>, u64, bool);
 
 /// Python gives a [`Succession`] as its name, or as the claim to carry.
 fn succession_of(text: &str) -> Result<Succession, client::Error> {
@@ -240,6 +243,21 @@ impl Store {
         let info =
             self.handle.call(py, async |store| store.info(model, selector(which), seconds(timeout)).await)?;
         Ok(Version::new(&info.version, &info.layout))
+    }
+
+    fn diff(
+        &self,
+        py: Python<'_>,
+        model: &str,
+        versions: (Which, Which),
+        timeout: f64,
+    ) -> PyResult<(u64, u64, Vec<TensorDiff>)> {
+        let (from, to) = (selector(Some(versions.0)), selector(Some(versions.1)));
+        let diff = async |store: Arc<Connected>| store.diff(model, from, to, seconds(timeout)).await;
+        let client::Diff { from, to, tensors } = self.handle.call_moving(py, u64::MAX, diff)?;
+        let row =
+            |it: &client::TensorDiff| (it.name.clone(), it.status(), it.changed, it.elements(), it.is_alias);
+        Ok((from.number, to.number, tensors.iter().map(row).collect()))
     }
 
     fn latest(&self, py: Python<'_>, model: &str, timeout: f64) -> PyResult<Option<u64>> {

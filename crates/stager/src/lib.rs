@@ -34,3 +34,4 @@ pub use spill::SpillFolder;
 pub use spilled::Spilled;
 pub use stages::{Need, Stagings};
 pub use staging::{Loan, Staging, Want, check_order};
+pub use uncut::{Uncut, pull_uncut};

@@ -1,10 +1,12 @@
-//! The commands that only look: `ls`, `readers`, `show` and `status`.
+//! The commands that only look: `diff`, `ls`, `readers`, `show` and `status`.
 
+mod diff;
 mod ls;
 mod readers;
 mod show;
 mod status;
 
+pub use diff::{DiffArgs, diff};
 pub use ls::{LsArgs, find_model, ls};
 pub use readers::{ReadersArgs, readers};
 use reshard_wire::{Footprint, VersionInfo, percent};

@@ -172,7 +172,7 @@ impl<'a> Delta<'a> {
     }
 
     /// One delta for each chunk that changed.
-    pub(super) fn by_chunk(&self) -> impl Iterator<Item = Self> {
+    pub(crate) fn by_chunk(&self) -> impl Iterator<Item = Self> {
         self.chunks.iter().map(|chunk| Self { lanes: self.lanes.clone(), chunks: vec![*chunk] })
     }
 

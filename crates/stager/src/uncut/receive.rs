@@ -14,15 +14,16 @@ use reshard_wire::{
 };
 
 /// An extent or its deltas, as they came and checked.
-pub(crate) enum Uncut {
+pub enum Uncut {
     /// Oldest first, with the seals that they lead to.
     Deltas(Vec<(Hop, Bytes)>, Vec<Seal>),
+    /// The extent's bytes.
     Whole(Resident),
 }
 
 impl Uncut {
     /// Reads the bytes that follow `head`. A whole extent goes into a buffer of `pool`.
-    pub async fn read(
+    pub(crate) async fn read(
         call: &mut PeerCall,
         of: (&Layout, &Located),
         head: Head,
@@ -35,7 +36,7 @@ impl Uncut {
         }
     }
 
-    pub fn bytes(&self) -> u64 {
+    pub(crate) fn bytes(&self) -> u64 {
         match self {
             Self::Deltas(deltas, _) => deltas.iter().map(|(_, delta)| delta.len() as u64).sum(),
             Self::Whole(whole) => whole.seal().len.into(),
