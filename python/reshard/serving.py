@@ -13,7 +13,7 @@ from collections.abc import AsyncIterator, Awaitable
 from http import HTTPStatus
 from typing import Any, NamedTuple, Protocol
 
-from ._engines import access, progress
+from ._engines import access, least_step, progress
 from ._engines.asgi import App, Receive, Scope, Send, body_of, fields_of, reply, route_of
 from ._engines.readiness import Loaded, Note, Readiness, is_hung
 from ._engines.shared import SharedQuestion
@@ -115,6 +115,8 @@ class Followed(ABC):
 
     #: These give 503 while the replica is unready.
     health_paths = frozenset({"/health", "/health_generate", "/ping"})
+    #: Whether the adapter keeps what older weights have made from a request that demands a least step.
+    _checks_steps = False
 
     def __init__(self, app: App, optional: bool = False) -> None:
         self._app, self._readiness = app, Readiness(optional)
@@ -223,7 +225,10 @@ class Followed(ABC):
             return {"pause_s": time.monotonic() - start, "recomputed_tokens": recomputed or 0}
 
     async def _why_refused(self, scope: Scope) -> str | None:
-        if NEEDS_VERSION.encode() not in dict(scope["headers"]) or self._readiness.has_a_version():
+        headers = dict(scope["headers"])
+        if least_step.HEADER.encode() in headers and not self._checks_steps:
+            return "this engine's adapter can't tell an answer's step, so leave X-Reshard-Min-Step out"
+        if NEEDS_VERSION.encode() not in headers or self._readiness.has_a_version():
             return None
         # Another process may have loaded one.
         await self._readiness.look(self.engine(scope), STATUS_WAITS_S)

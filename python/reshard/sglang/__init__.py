@@ -41,7 +41,7 @@ def register() -> None:
         ),
         (
             "scheduler_components.output_sender.SenderWrapper.send_output",
-            _labels.label_embeddings,
+            _labels.tag_output,
             HookType.BEFORE,
         ),
         ("tokenizer_manager.TokenizerManager._handle_batch_output", _labels.hand_out, HookType.AROUND),

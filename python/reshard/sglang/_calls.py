@@ -33,7 +33,8 @@ class Report(msgspec.Struct):
     #: It tells the rank from all others, also those of another data-parallel engine.
     rank: str
     loaded: tuple[str, int, str] | None
-    label: str
+    #: Its label, with the step.
+    tag: str
     #: Those of the last calls, by their ids.
     outcomes: dict[str, Outcome]
 

@@ -18,9 +18,8 @@ from reshard._engines.answers import SPANS, Labelling, Labels
 from reshard._engines.asgi import Scope, Send, route_of
 from reshard._engines.stored import labels_for
 
-from ._labels import LABEL
+from ._labels import LABEL, PREFILL_SPANS, STEP, untag
 
-PREFILL_SPANS = "prefill_weight_versions"
 #: The latest `meta_info` of each choice, by its index.
 Choices: TypeAlias = dict[int, Mapping[str, Any]]
 
@@ -40,7 +39,7 @@ class _LabelledEmbeddings(EmbeddingResponse):
 
 def labelling(scope: Scope, send: Send) -> Send:
     """Begin a request, and give its `send`."""
-    if scope["type"] == "lifespan" or route_of(scope) in HAVE_A_PLACE:
+    if route_of(scope) in HAVE_A_PLACE:
         # A connection's next request may start with this one's context.
         _RESULTS.set(None)
         return send
@@ -75,9 +74,18 @@ async def label_stream(
 
 def watch(results: AsyncGenerator[Any], _: Any, obj: Any, *__: Any, **___: Any) -> AsyncGenerator[Any]:
     """After a request has gone to the HTTP process's manager. SGLang calls it `obj`."""
+    results = _untagged(results)
     if (collected := _RESULTS.get()) is not None:
         results = _collected(results, collected)
     return _noted(results, _streams[id(obj)]) if id(obj) in _streams else results
+
+
+async def _untagged(results: AsyncGenerator[Any]) -> AsyncGenerator[Any]:
+    async with contextlib.aclosing(results):
+        async for result in results:
+            for it in result if isinstance(result, list) else [result]:
+                untag(it["meta_info"])
+            yield result
 
 
 async def _collected(
@@ -112,13 +120,20 @@ def _choices(results: list[Any]) -> Choices:
     return {index: it["meta_info"] for index, it in enumerate(results)}
 
 
+def _step(info: Mapping[str, Any], key: str) -> dict[str, int]:
+    return {key: info[STEP]} if STEP in info else {}
+
+
 def _of_all(choices: Choices) -> dict[str, Any]:
     """With several choices, each span says whose it is, and the label is that of the last to end."""
     last = max(choices.values(), key=lambda it: it.get("e2e_latency", 0))
-    labels: dict[str, Any] = build_endpoint_weight_version_metadata(last)
+    labels: dict[str, Any] = build_endpoint_weight_version_metadata(last) | _step(last, STEP)
     if len(choices) > 1:
         # An embedding has no tokens, so its one span has no bounds.
-        spanned = {index: {SPANS: [{"version": it[LABEL]}], **it} for index, it in sorted(choices.items())}
+        spanned = {
+            index: {SPANS: [{"version": it[LABEL], **_step(it, "step")}], **it}
+            for index, it in sorted(choices.items())
+        }
         for key in {SPANS} | labels.keys() & {PREFILL_SPANS}:
             labels[key] = [{"index": at, **span} for at, it in spanned.items() for span in it.get(key, ())]
     return labels

@@ -24,6 +24,7 @@ from reshard.serving import Update
 
 from ._draft import Draft, drafts_of, follow_the_head
 from ._fit import Served, logger
+from ._labels import forget_loads, note_load
 from ._load import Load
 from ._pauses import is_paused_by_user
 from ._running import Requests
@@ -170,6 +171,7 @@ class Rank:
         self._scheduler.wait_for_launched_forward()
         self._write(load, follower, info)
         follow_the_head(self._scheduler)
+        note_load(str(update.version), update.step)
         self._scheduler.record_weight_version_change(str(update.version))
         self._list((update.model, update.version, update.fingerprint))
 
@@ -183,6 +185,7 @@ class Rank:
             self._load.map = None
         self.reported = None
         self._list(None)
+        forget_loads()
         self._scheduler.record_weight_version_change("unknown")
 
     def _write(self, load: Load, follower: Follower, info: reshard.Info) -> None:

@@ -17,6 +17,7 @@ from reshard._torch.ranks.team import describe
 
 from ._calls import Outcome, Report, ReshardCall, ReshardReports
 from ._fit import logger
+from ._labels import tag_of
 from ._rank import Rank
 
 #: Each of the HTTP server's processes may still be asking for the outcome of a call.
@@ -94,7 +95,7 @@ class Desk:
         self.rank.check_pause()
         self._outcomes = dict(list(self._outcomes.items())[-OUTCOMES_KEPT:])
         report = Report(
-            self.rank.listing.id, self.rank.reported, get_serving().weight_version, self._outcomes
+            self.rank.listing.id, self.rank.reported, tag_of(get_serving().weight_version), self._outcomes
         )
         if (text := msgspec.json.encode(report).decode()) != self._posted:
             self._board.set(f"reshard/{dist.get_rank()}", text)

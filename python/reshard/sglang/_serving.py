@@ -19,10 +19,12 @@ from reshard import serving
 from reshard._arguments import Deadline
 from reshard._engines.asgi import Receive, Send
 from reshard._engines.bell import listening
+from reshard._engines.least_step import Weights, weights_of
 from reshard._engines.polling import pause_after
 from reshard._engines.shared import SharedQuestion
 
 from ._calls import Report, ReshardCall, ReshardReports
+from ._labels import GATE
 from ._openai import labelling
 
 #: How long the ranks' bell is waited for before they are asked.
@@ -44,8 +46,14 @@ def attach(_: None, manager: Any) -> None:
 
 class Followed(serving.Followed):
     health_paths = serving.Followed.health_paths | {"/ready"}
+    _checks_steps = True
 
     async def __call__(self, scope: serving.Scope, receive: Receive, send: Send) -> None:
+        if scope["type"] == "lifespan":
+            return await super().__call__(scope, receive, send)
+        await GATE.serve(self._labelled, lambda: self.engine(scope).weights(), scope, receive, send)
+
+    async def _labelled(self, scope: serving.Scope, receive: Receive, send: Send) -> None:
         await super().__call__(scope, receive, labelling(scope, send))
 
     def engine(self, scope: serving.Scope) -> Replica:
@@ -107,6 +115,9 @@ class Replica:
         first, *others = {it.loaded for it in (await self._reports()).values()}
         return None if others or first is None else serving.Loaded(*first)
 
+    async def weights(self) -> list[Weights]:
+        return [weights_of(it.tag) for it in (await self._reports()).values()]
+
     async def remember(self, note: str) -> None:
         self._note = note
         await self._ask()
@@ -143,9 +154,11 @@ class Replica:
 
     async def _reports(self) -> dict[str, Report]:
         reports = {it.rank: it for answer in await self._ask() for it in answer.reports}
-        label, *others = {it.label for it in reports.values()}
-        if not others and label != self._manager.config_value("weight_version"):
-            self._manager._update_weight_version_if_provided(label)
+        weights, *others = {weights_of(it.tag) for it in reports.values()}
+        if not others:
+            GATE.see(weights)
+            if weights.label != self._manager.config_value("weight_version"):
+                self._manager._update_weight_version_if_provided(weights.label)
         return reports
 
     async def _ask(self) -> list[ReshardReports]:

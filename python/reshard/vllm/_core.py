@@ -21,12 +21,14 @@ from vllm.v1.engine.core import EngineCore, EngineCoreProc
 
 import reshard
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline
+from reshard._engines.least_step import Weights, weights_of
 from reshard._engines.polling import pause_after
 from reshard.serving import Update
 
 from . import _running
 from ._caches import clear_caches
 from ._front_ends import watch_front_ends
+from ._labels import watch_outputs
 from ._patch import arguments_of, replace
 
 #: The workers' calls that may wait for the cluster.
@@ -56,6 +58,8 @@ def extend_core() -> None:
     replace(EngineCore, "sleep", lambda core, call: _updates(core).sleep(call))
     replace(EngineCore, "set_weight_version", _keep_label)
     replace(core_client.AsyncMPClient, "collective_rpc_async", _ask_every_engine)
+    replace(EngineCore, "_attach_weight_version", _attach_tag)
+    watch_outputs()
 
 
 def _updates(core: Any) -> Updates:
@@ -75,6 +79,14 @@ def _keep_label(core: Any, call: functools.partial[None]) -> None:
             f"this engine's weights are version {label!r}, so it can't be labelled {asked!r}; reshard sets "
             "weight_version to the number that it loads, so give finish_weight_update that number or none"
         )
+
+
+def _attach_tag(core: Any, call: functools.partial[None]) -> None:
+    """The front end takes the label out of the tag again."""
+    call()
+    if (updates := vars(core).get("_reshard_updates")) is not None and updates.tag is not None:
+        for outputs in call.args[1].values():
+            outputs.weight_version = updates.tag
 
 
 async def _ask_every_engine(client: Any, call: functools.partial[Any]) -> Any:
@@ -110,6 +122,8 @@ class Updates:
         self._core = core
         #: It tells this engine from any other, and from itself after a restart.
         self._id = uuid.uuid4().hex
+        #: That of the engine's weights, once they aren't those that it started with.
+        self.tag: str | None = None
         self._paused_with_caches = False
         #: What the next load does with running requests, and for how long it may wait for them.
         self._running: tuple[str, float | None] = "recompute", None
@@ -147,6 +161,8 @@ class Updates:
         method = given["method"] if isinstance(given["method"], str) else None
         if method == "reshard_engine":
             return [{"engine": self._id}]
+        if method == "reshard_tag":
+            return [self.tag or self._core.get_weight_version()]
         if method == "reshard_staging":
             return [{**it, "engine": self._id} for it in call()]
         if method == "reshard_note":
@@ -271,15 +287,15 @@ class Updates:
             return self._add_adapter(call, *arguments_of(call)["args"])
         if method not in WRITES:
             return call()
-        recomputed = self._settle_requests() if method in LOADS else 0
+        recomputed = self._settle_requests() if method in LOADS else None
         try:
             answers = call()
         finally:
-            self._relabel()
-        return [recomputed] if method == "reshard_apply" else answers
+            self._relabel(has_old_caches=recomputed is None)
+        return [recomputed or 0] if method == "reshard_apply" else answers
 
-    def _settle_requests(self) -> int:
-        """Return how many tokens of running requests are computed again."""
+    def _settle_requests(self) -> int | None:
+        """Return how many tokens of running requests are computed again, or None if all caches stay."""
         is_paused = self._core.is_scheduler_paused()
         # Only engines that share a mixture's experts run together, and each loads at a step of its own.
         if self._has_loop and self._core.engines_running and not is_paused:
@@ -289,7 +305,7 @@ class Updates:
             )
         if self._running[0] == "keep":
             return _running.keep(self._core)
-        return 0 if is_paused and self._paused_with_caches else _running.recompute(self._core)
+        return None if is_paused and self._paused_with_caches else _running.recompute(self._core)
 
     def _add_adapter(self, call: functools.partial[Any], request: Any) -> Any:
         """The prefix cache goes by name and path. A request that outlives a swap spoils the old path's.
@@ -306,11 +322,14 @@ class Updates:
         paths[path] = staged
         return answers
 
-    def _relabel(self) -> None:
+    def _relabel(self, *, has_old_caches: bool = True) -> None:
         self._loaded = None
-        labels = set(self._ask("reshard_label"))
-        if labels != {None}:
-            self._core._weight_version = labels.pop() if len(labels) == 1 else "unknown"
+        tags = set(self._ask("reshard_label"))
+        if tags != {None}:
+            weights = weights_of(tags.pop()) if len(tags) == 1 else Weights("unknown")
+            if has_old_caches:
+                weights = weights.reusing(weights_of(self.tag or "default"))
+            self._core._weight_version, self.tag = weights.label, weights.tag()
 
     def _ask(self, method: str, *arguments: Any) -> list[Any]:
         answers: list[Any] = self._core.model_executor.collective_rpc(method, args=arguments)

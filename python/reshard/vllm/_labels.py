@@ -1,4 +1,7 @@
-"""Has `return_weight_versions` work on every route. vLLM itself heeds it only for completions and chat."""
+"""Has `return_weight_versions` work on every route, names the steps, and holds answers to a least step.
+
+vLLM itself heeds it only for completions and chat.
+"""
 
 from __future__ import annotations
 
@@ -12,6 +15,7 @@ from weakref import WeakValueDictionary
 
 from reshard._engines import answers
 from reshard._engines.asgi import App, Receive, Scope, Send, route_of
+from reshard._engines.least_step import RECORD, Gate, Record, Weights, weights_of
 from reshard._engines.stored import labels_for
 
 LABELLED_BY_VLLM = frozenset({"/v1/completions", "/v1/chat/completions"})
@@ -50,11 +54,11 @@ class _Request:
 
 def _current_labels() -> answers.Labels:
     """They may be stored, so they don't keep the request and its connection."""
-    sequences = request.sequences if (request := _REQUEST.get()) else []
+    sequences, record = request.sequences if (request := _REQUEST.get()) else [], RECORD.get() or Record()
 
     def labels() -> dict[str, Any]:
         spans = [{"index": at, **it} for at, own in enumerate(itertools.chain(*sequences)) for it in own]
-        return {answers.SPANS: spans} if spans else {}
+        return {answers.SPANS: list(map(record.named, spans))} if spans else {}
 
     return labels
 
@@ -62,6 +66,9 @@ def _current_labels() -> answers.Labels:
 _REQUEST: ContextVar[_Request | None] = ContextVar("reshard_labelled_request", default=None)
 #: By the engine's ids, the sequences of the open requests that ask.
 _asked: WeakValueDictionary[str, _Spans] = WeakValueDictionary()
+#: The same for the records of all open requests.
+_records: WeakValueDictionary[str, Record] = WeakValueDictionary()
+GATE = Gate()
 
 
 class Labels:
@@ -69,20 +76,26 @@ class Labels:
 
     def __init__(self, app: App) -> None:
         self._app = app
-        _watch_outputs()
         _watch_beams()
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        if scope["type"] == "lifespan" or route_of(scope) in LABELLED_BY_VLLM:
-            # A connection's next request may start with this one's context.
-            _REQUEST.set(None)
+        async def ask() -> list[Weights]:
+            return list(map(weights_of, await scope["app"].state.engine_client.collective_rpc("reshard_tag")))
+
+        if scope["type"] == "lifespan":
             return await self._app(scope, receive, send)
-        _REQUEST.set(request := _Request(receive))
-        await self._app(scope, request.receive, answers.Labelling(send, labels_for(scope, _current_labels)))
+        await GATE.serve(self._labelled, ask, scope, receive, send)
+
+    async def _labelled(self, scope: Scope, receive: Receive, send: Send) -> None:
+        # A connection's next request may start with this one's context, so each sets it.
+        _REQUEST.set(request := None if route_of(scope) in LABELLED_BY_VLLM else _Request(receive))
+        send = answers.Labelling(send, labels_for(scope, _current_labels), (RECORD.get() or Record()).steps)
+        await self._app(scope, receive if request is None else request.receive, send)
 
 
 @functools.cache
-def _watch_outputs() -> None:
+def watch_outputs() -> None:
+    """For every front end, with a server or without: a core sends a tag in its label's place."""
     from vllm.v1.engine.output_processor import OutputProcessor
 
     add, process = OutputProcessor.add_request, OutputProcessor.process_outputs
@@ -92,14 +105,20 @@ def _watch_outputs() -> None:
         # A request whose input is a stream is added again with each part.
         if (asker := _REQUEST.get()) is not None and asker.asks and request.request_id not in _asked:
             asker.sequences.append([_asked.setdefault(request.request_id, _Spans())])
+        if (record := RECORD.get()) is not None:
+            _records[request.request_id] = record
         return add(self, request, *more, **options)
 
     @functools.wraps(process)
     def process_outputs(self: Any, outputs: Any, *more: Any, **options: Any) -> Any:
-        if _asked and (version := options.get("weight_version")) is not None:
+        if (tag := options.get("weight_version")) is not None:
+            GATE.see(weights := weights_of(tag))
+            options["weight_version"] = weights.label
             for output in outputs:
-                if (spans := _asked.get(output.request_id)) is not None:
-                    spans.add(version, output)
+                if (record := _records.get(output.request_id)) is not None:
+                    record.note(weights)
+                if _asked and (spans := _asked.get(output.request_id)) is not None:
+                    spans.add(weights.label, output)
         return process(self, outputs, *more, **options)
 
     OutputProcessor.add_request, OutputProcessor.process_outputs = add_request, process_outputs

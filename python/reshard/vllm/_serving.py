@@ -10,9 +10,10 @@ from typing import Any
 import reshard
 from reshard import serving
 from reshard._engines.bell import listening
+from reshard._engines.least_step import Weights
 
 from ._guard import Guard
-from ._labels import Labels
+from ._labels import GATE, Labels
 from ._patch import names_reshard, uses_reshard
 
 #: What a framework that embeds the server wants called before each load.
@@ -21,6 +22,8 @@ BEFORE_LOAD: list[Callable[[serving.Update], None]] = []
 
 class Followed(serving.Followed):
     """For `vllm serve --middleware reshard.vllm.Followed`. The server is unready until it has a version."""
+
+    _checks_steps = True
 
     def engine(self, scope: serving.Scope) -> Replica:
         client = scope["app"].state.engine_client
@@ -71,7 +74,10 @@ class Replica:
                 if pauses:
                     raise reshard.Timeout("running requests haven't finished in time; raise the timeout")
                 raise reshard.Conflict("the engine is paused, so its requests can't finish; resume it")
-            return sum(await self._ask("reshard_apply", list(update)))
+            recomputed: int = sum(await self._ask("reshard_apply", list(update)))
+            # The core answers no question during the long step that computes the caches again.
+            GATE.see(Weights(str(update.version), update.step, update.step))
+            return recomputed
         finally:
             if pauses:
                 await client.resume_generation()

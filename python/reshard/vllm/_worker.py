@@ -14,6 +14,7 @@ from vllm.v1.worker.gpu_worker import Worker
 
 import reshard
 from reshard._engines.errand import PATIENCE_S, Errand
+from reshard._engines.least_step import Weights
 from reshard.serving import Update
 
 from . import _reload
@@ -52,7 +53,7 @@ def extend_worker() -> None:
     Worker.reshard_format = lambda worker: worker.weight_transfer_engine.format()
     Worker.reshard_begin = _begin
     Worker.reshard_advance = _advance
-    Worker.reshard_label = lambda worker: worker.weight_transfer_engine.label
+    Worker.reshard_label = _label
     Worker.reshard_staging = _staging
     Worker.reshard_dtype = _dtype
     Worker.reshard_loaded = lambda worker: worker.weight_transfer_engine.served()
@@ -167,6 +168,11 @@ def _own(worker: Worker, update_info: Any) -> Any:
 def _advance(worker: Worker) -> bool:
     errand = worker.weight_transfer_engine.errand
     return errand is None or errand.advance(PATIENCE_S)
+
+
+def _label(worker: Worker) -> str | None:
+    engine = worker.weight_transfer_engine
+    return None if engine.label is None else Weights(engine.label, engine.step, engine.step).tag()
 
 
 def _rename(worker: Worker, name: str | None) -> None:

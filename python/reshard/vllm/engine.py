@@ -68,6 +68,8 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
     drafts: Sequence[Draft] = ()
     #: The engine's `weight_version`, or None while the model has the weights that it started with.
     label: str | None = None
+    #: The training step of the version that the label names.
+    step: int | None = None
     #: Whether vLLM has unmapped the model's memory, so that to touch it would end the process.
     is_asleep = False
     #: The waiting part of the next call, if the core has started it.
@@ -148,7 +150,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             self.void.clear()
             _reload.settle_heads_bias(self.model)
             self._writing.torn, load.proven, self._loaded = False, True, self._pending[0].version
-            self._fingerprint = fingerprint_of(self._pending[0])
+            self._fingerprint, self.step = fingerprint_of(self._pending[0]), self._pending[0].step
             self.label, init = str(self._loaded), self._connected()[1]
             self.base.take(init.url, init.model, self._pending[0])
             self._known = self._known or load.forms
@@ -288,7 +290,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
     def forget_weights(self, but_for: Collection[str] = ()) -> None:
         """For when the model gets weights that are no version's. The modules `but_for` keep theirs."""
         self.void.update(_frozen.outside(self.model, but_for))
-        self._loaded, self.label = None, "unknown"
+        self._loaded, self.label, self.step = None, "unknown", None
         self.base.forget()
         self.listing.set(None)
         self.void_map()

@@ -8,7 +8,7 @@ from test_following import until
 import reshard
 from reshard.torch import Publisher
 
-from . import running, turmoil
+from . import least_step, running, turmoil
 from .models import llama, nudge, save
 from .server import serving
 
@@ -90,6 +90,10 @@ def test_a_wrong_shape_is_named_and_the_engine_serves_on(server, store, model, t
 @pytest.mark.parametrize("choice", ["keep", "recompute", "finish"])
 def test_running_requests_get_the_choice_and_later_ones_no_old_prefix(server, store, model, trainer, choice):
     running.check(server, store, model, trainer, choice)
+
+
+def test_no_answer_is_older_than_the_step_that_it_demands(server, store, model, trainer):
+    least_step.check(server, store, model, trainer)
 
 
 def test_each_token_is_the_work_of_the_version_that_it_names_under_faults(

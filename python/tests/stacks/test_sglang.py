@@ -25,7 +25,7 @@ from reshard.sglang._calls import ReshardCall
 from reshard.sglang._serving import Replica
 from reshard.torch import Publisher
 
-from . import models, running, turmoil
+from . import least_step, models, running, turmoil
 from .models import nudge, save
 from .sglang_server import serving
 
@@ -376,6 +376,10 @@ def test_the_engine_serves_while_staging_waits_for_the_cluster(server, cluster, 
 @pytest.mark.parametrize("choice", ["keep", "recompute", "finish"])
 def test_running_requests_get_the_choice_and_later_ones_no_old_prefix(server, store, model, trainer, choice):
     running.check(server, store, model, trainer, choice)
+
+
+def test_no_answer_is_older_than_the_step_that_it_demands(server, store, model, trainer):
+    least_step.check(server, store, model, trainer)
 
 
 def test_each_token_is_the_work_of_the_version_that_it_names_under_faults(

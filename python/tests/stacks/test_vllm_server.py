@@ -29,7 +29,7 @@ import reshard
 from reshard.torch import Publisher
 from reshard.vllm import _labels
 
-from . import trainers
+from . import least_step, trainers
 from .models import llama, save
 from .pair import Pair
 from .server import balancer, serving
@@ -129,25 +129,31 @@ def test_the_server_answers_from_one_version_at_a_time_while_it_stages_and_loads
 
 
 def test_a_route_that_vllm_doesnt_label_names_its_versions_if_it_is_asked(server, engine):
-    version = str(engine.send_weights())
+    version = str(engine.send_weights(60))
     asked = {"input": "5 17", "max_output_tokens": 3, "ignore_eos": True}
     assert "weight_versions" not in server.post("v1/responses", **asked)
     asked["return_weight_versions"] = True
     lines = requests.post(f"{server.url}/v1/responses", json=asked | {"stream": True}).text.splitlines()
     *_, last = (json.loads(it.removeprefix("data: ")) for it in lines if it.startswith("data: {"))
     for answer in (server.post("v1/responses", **asked), last):
-        assert answer["weight_versions"] == [{"index": 0, "version": version, "start": 0, "end": 3}]
+        assert answer["weight_versions"] == [
+            {"index": 0, "version": version, "step": 60, "start": 0, "end": 3}
+        ]
 
 
 @pytest.mark.parametrize("background", [False, True])
 def test_a_stored_response_names_the_version_that_made_it(server, engine, background):
-    version = str(engine.send_weights())
+    version = str(engine.send_weights(60))
     asked = {"input": "5 17", "max_output_tokens": 3, "ignore_eos": True, "return_weight_versions": True}
     url = f"{server.url}/v1/responses/{server.post('v1/responses', **asked, background=background)['id']}"
     until(lambda: requests.get(url).json()["output"])
-    engine.send_weights()
-    spans = [{"index": 0, "version": version, "start": 0, "end": 3}]
+    engine.send_weights(70)
+    spans = [{"index": 0, "version": version, "step": 60, "start": 0, "end": 3}]
     assert requests.get(url).json()["weight_versions"] == spans
+    assert [requests.get(url, headers={"X-Reshard-Min-Step": it}).status_code for it in ("60", "70")] == [
+        200,
+        503,
+    ]
 
 
 @pytest.mark.parametrize(
@@ -167,7 +173,7 @@ BEAMS = {"max_tokens": 3, "n": 2, "use_beam_search": True, "ignore_eos": True, "
 
 
 def test_a_beam_search_names_its_versions(server, engine):
-    span = {"version": str(engine.send_weights()), "start": 0, "end": 3}
+    span = {"version": str(engine.send_weights(60)), "step": 60, "start": 0, "end": 3}
     answer = server.post("invocations", prompt=["5 17", "9"], **BEAMS)
     assert answer["weight_versions"] == [{"index": it, **span} for it in range(4)]
     chat = server.post("v1/chat/completions", messages=[{"role": "user", "content": "5 7"}], **BEAMS)
@@ -587,11 +593,12 @@ def test_the_prefix_cache_outlives_an_update_only_if_the_caller_keeps_it(server,
         assert server.answers_as(trainer, LONG_PROMPT)
     trainer.load_state_dict(llama(1).state_dict())
     server.post("pause?mode=keep&clear_cache=false")
-    engine.send_weights()
+    engine.send_weights(60)
     server.post("resume")
     assert not server.answers_as(trainer, LONG_PROMPT)
-    engine.send_weights()
-    assert server.answers_as(trainer, LONG_PROMPT)
+    assert "kept the caches" in least_step.complete(server, 60).text
+    engine.send_weights(70)
+    assert server.answers_as(trainer, LONG_PROMPT) and least_step.complete(server, 70).ok
 
 
 def test_a_running_request_goes_on_from_the_new_weights_alone(server, trainer, engine):
