@@ -41,6 +41,8 @@ mod dtype;
 #[forbid(unsafe_code)]
 pub mod flat;
 #[forbid(unsafe_code)]
+pub mod floats;
+#[forbid(unsafe_code)]
 mod gather;
 #[expect(unsafe_code, reason = "it is the one place for that")]
 mod kernel;

@@ -8,6 +8,7 @@ mod add_layer;
 mod add_list;
 mod arrays;
 mod boxes;
+pub(crate) mod bytewise;
 mod cast;
 mod copy;
 mod crc;
