@@ -33,3 +33,5 @@ The connection decodes, one block of at most 256 KiB at a time, and only as far 
 | **Between sites, up to 256 MB/s for each core of either side** | Chosen. It takes about a third of the cores, and a link that carries more isn't the limit. |
 
 Only the last was built.
+
+A [vector code](coding-whole-bytes.md) has since replaced this one, and its example.

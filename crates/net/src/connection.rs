@@ -15,8 +15,13 @@ use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{
-    Access, Address, Lane, Load, RoundTrip, Traffic, burden::Burden, coding::BlockDecoder, mux::Urgency,
-    pool::ConnectionPool, stream::Stream, trust::Trust,
+    Access, Address, Lane, Load, RoundTrip, Traffic,
+    burden::Burden,
+    coding::{self, BlockDecoder},
+    mux::Urgency,
+    pool::ConnectionPool,
+    stream::Stream,
+    trust::Trust,
 };
 
 /// The longest message. Payloads don't count.
@@ -240,6 +245,20 @@ impl Connection {
         payload_bytes >= MIN_LOAN_BYTES && !self.is_encrypted() && !self.peer_access.scope.is_limited()
     }
 
+    /// [`Connection::send_with`], but it codes the payload on the way. The message must tell the peer so.
+    pub async fn send_coded<T: Serialize + Sync + ?Sized>(
+        &mut self,
+        message: &T,
+        plain: &[u8],
+    ) -> Result<()> {
+        self.write_coded(&frame(message)?, plain).await
+    }
+
+    /// [`Connection::send_payload`] for a payload that is coded on the way.
+    pub async fn send_coded_payload(&mut self, plain: &[u8]) -> Result<()> {
+        self.write_coded(&[], plain).await
+    }
+
     /// Sends raw bytes that an earlier message announced, or the next part of them.
     pub async fn send_payload(&mut self, payload: &[u8]) -> Result<()> {
         self.write(payload, &[], None).await
@@ -321,25 +340,20 @@ impl Connection {
         }
     }
 
-    /// Says that the payload after the last message comes as a [`BlockEncoder`](crate::BlockEncoder)'s blocks. Reads then
+    /// Says that the payload after the last message comes as [coded](Connection::send_coded). Reads then
     /// give its plain bytes, which the caller must check as it would any others.
     pub fn expect_coded(&mut self) {
         self.decoder = Some(Box::default());
     }
 
     /// Receives raw bytes that follow a message, or the next part of them.
-    pub async fn read_payload(&mut self, mut into: &mut [u8]) -> Result<()> {
-        if self.decoder.is_some() {
-            let len = into.len();
-            let fill = |piece: &[u8]| {
-                into.split_off_mut(..piece.len()).expect("no more comes than is left").copy_from_slice(piece)
-            };
-            return self.visit_payload(len, fill).await;
-        }
+    pub async fn read_payload(&mut self, into: &mut [u8]) -> Result<()> {
         self.begin()?;
-        self.read(into).await?;
-        self.took_payload(into.len());
-        Ok(())
+        let read = match &mut self.decoder {
+            Some(decoder) => Box::pin(decoder.read(&mut self.stream, into)).await,
+            None => self.stream.read_exact(into).await,
+        };
+        read.map_err(|error| self.failure(error)).map(|()| self.took_payload(into.len()))
     }
 
     /// [`Connection::read_payload`] into a new vector of `len` bytes.
@@ -355,13 +369,13 @@ impl Connection {
         self.begin()?;
         let read = match &mut self.decoder {
             Some(decoder) => Box::pin(decoder.visit(&mut self.stream, len, visit)).await,
-            None => self.stream.visit(len, visit).await.map(|()| len),
+            None => self.stream.visit(len, visit).await,
         };
-        self.took_payload(read.map_err(|error| self.failure(error))?);
-        Ok(())
+        read.map_err(|error| self.failure(error)).map(|()| self.took_payload(len))
     }
 
-    fn took_payload(&mut self, len: usize) {
+    fn took_payload(&mut self, plain_len: usize) {
+        let len = self.decoder.as_mut().map_or(plain_len, |decoder| std::mem::take(&mut decoder.read_bytes));
         self.frame_bytes.received += len as u64;
         self.unanswered_bytes += len;
         self.enter(State::Settled);
@@ -501,6 +515,13 @@ impl Connection {
         self.begin()?;
         self.stream.write(head, body, fd).await.map_err(|error| self.failure(error))?;
         self.wrote(head.len() + body.len());
+        Ok(())
+    }
+
+    async fn write_coded(&mut self, head: &[u8], plain: &[u8]) -> Result<()> {
+        self.begin()?;
+        let written = Box::pin(coding::write(&mut self.stream, head, plain)).await;
+        self.wrote(written.map_err(|error| self.failure(error))?);
         Ok(())
     }
 

@@ -44,7 +44,6 @@ mod warrant;
 
 pub use access::Access;
 pub use address::{Address, Lane};
-pub use coding::{BLOCK_BYTES, BlockEncoder};
 pub use connection::{Connection, MAX_FRAME_BYTES};
 pub use create::create_dir;
 pub use endpoint::Endpoint;

@@ -151,7 +151,8 @@ impl Head {
         let plain_len = usize::from(u16::from_le_bytes([a, b])) + 1;
         let body_len = u32::from_le_bytes(*body_len) as usize;
         let known = FORMS.into_iter().find(|known| *known as u8 == form);
-        let is_valid = if known.is_some() { body_len < plain_len } else { form == 0 && body_len == plain_len };
+        let is_valid =
+            if known.is_some() { body_len < plain_len } else { form == 0 && body_len == plain_len };
         is_valid.then_some(Self { form: known, lowest, plain_len, body_len })
     }
 

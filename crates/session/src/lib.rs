@@ -205,10 +205,7 @@ impl Session {
 
     /// What to tell a store at another site in a request.
     pub fn crossing(&self) -> Crossing {
-        Crossing {
-            site: self.place().and_then(|place| place.site.clone()),
-            takes_coded: self.environment.may_code(),
-        }
+        Crossing { site: self.place().and_then(|place| place.site.clone()) }
     }
 
     /// In a node that is far from the leader, sees to it that the next request to a store there finds a connection open.

@@ -7,7 +7,7 @@ use reshard_net::{Address, Connection, Lane, Load, RoundTrip, Traffic};
 use reshard_wire::message::Request;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::Session;
+use crate::{Environment, Session};
 
 /// What the node that is called must prove to be.
 #[derive(Clone, Copy, Debug)]
@@ -91,6 +91,21 @@ impl PeerCall {
     /// [`Self::send_with`] without a copy, on the terms of [`Connection::lend`].
     pub async fn lend(&mut self, message: &(impl Serialize + Sync), payload: &[u8]) -> Result<()> {
         self.0.lend(message, payload).await
+    }
+
+    /// [`Self::send_with`], which codes the bytes on the way.
+    pub async fn send_coded(&mut self, message: &(impl Serialize + Sync), plain: &[u8]) -> Result<()> {
+        self.0.send_coded(message, plain).await
+    }
+
+    /// See [`Environment::chooses_to_code`].
+    pub fn chooses_to_code(&self, environment: &Environment, plain: &[u8]) -> bool {
+        environment.chooses_to_code(&self.0, plain)
+    }
+
+    /// Whether to ask for whole bytes coded. The way to another site counts as a link, whatever its address.
+    pub fn takes_coded(&self, environment: &Environment, is_far: bool) -> bool {
+        if is_far { environment.may_code(self.0.is_encrypted()) } else { environment.may_code_on(&self.0) }
     }
 
     /// Receives the next answer. The node's refusal is the error.

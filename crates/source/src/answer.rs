@@ -44,11 +44,12 @@ impl Bundle {
 
 impl Outlet {
     /// Sends what `prepare` makes of each order. `NotFound` from it means that this source lacks that parcel, and any
-    /// other error ends the request.
+    /// other error ends the request. Whole bytes may be coded on the way if the asker `takes_coded`.
     pub async fn answer<F: Future<Output = Result<Parcel>>>(
         &self,
         connection: &mut Connection,
         orders: Orders,
+        takes_coded: bool,
         prepare: impl Fn(Order) -> F,
     ) -> Served {
         let orders = orders.unpack()?;
@@ -81,6 +82,7 @@ impl Outlet {
                 }
                 let mut parcel = parcel?;
                 parcel.is_pooled &= may_lend;
+                parcel.may_be_coded = takes_coded && parcel.is_whole();
                 bundle.add(place, parcel);
             }
             if bundle.parcels.is_empty() {

@@ -52,14 +52,17 @@ impl Default for Bulk {
 }
 
 impl Bulk {
-    /// Sends bytes that a message has announced.
-    pub async fn send(&self, connection: &mut Connection, mut bytes: &[u8]) -> Result<()> {
+    /// Sends bytes that a message has announced, and `codes` them on the way if it has said so.
+    pub async fn send(&self, connection: &mut Connection, mut bytes: &[u8], codes: bool) -> Result<()> {
         while !bytes.is_empty() {
             let (turn, began) = (self.turns.take().await, Instant::now());
             let slice =
                 bytes.split_off(..self.pace.lock().slice_bytes.min(bytes.len())).expect("it is no longer");
             let mut send = std::pin::pin!(async {
-                connection.send_payload(slice).await?;
+                match codes {
+                    true => connection.send_coded_payload(slice).await?,
+                    false => connection.send_payload(slice).await?,
+                }
                 _ = timeout(TURN_LASTS, connection.drained(Duration::ZERO)).await;
                 Result::<()>::Ok(())
             });

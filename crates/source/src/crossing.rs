@@ -8,15 +8,17 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use reshard_base::Result;
-use reshard_net::{BLOCK_BYTES, BlockEncoder};
+use reshard_plan::floats;
 use reshard_session::Environment;
-use reshard_wire::message::{Crossing, Head};
+use reshard_wire::message::Crossing;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Parcel;
 
 /// The most bytes that wait for one site's link. Each block is freed once it is sent.
 const SITE_BYTES: usize = 256 << 20;
+/// The plain bytes of such a block.
+const BLOCK_BYTES: usize = 4 * floats::BLOCK_BYTES;
 /// How many parcels are being read and coded for one site, or wait for that room.
 const PREPARED_AT_ONCE: usize = 4;
 /// Further sites share the room of the first.
@@ -65,20 +67,19 @@ impl FarSite {
     pub async fn take(
         &self,
         environment: &Environment,
-        takes_coded: bool,
+        may_code: bool,
         prepare: impl Future<Output = Result<Parcel>>,
     ) -> Result<Parcel> {
         let _turn = self.preparing.acquire().await;
         let parcel = prepare.await?;
-        // Deltas and cuts are entropy-coded already.
-        let is_whole = matches!(parcel.head, Head::Packed { .. } | Head::Extent(_));
-        let (head, may_code) = (parcel.head.clone(), takes_coded && is_whole && environment.may_code());
-        if may_code {
+        let is_worth_it = || parcel.body.iter().any(|part| floats::is_worth_coding(part));
+        let (head, is_coded) = (parcel.head.clone(), may_code && parcel.is_whole() && is_worth_it());
+        if is_coded {
             environment.note_coded(parcel.bytes());
         }
-        let (blocks, is_coded) = match parcel.may_share_a_message() {
-            true => blocks_of(&parcel, false)?,
-            false => environment.blocking(move || blocks_of(&parcel, may_code)).await?,
+        let blocks = match parcel.may_share_a_message() {
+            true => blocks_of(&parcel, false),
+            false => environment.blocking(move || blocks_of(&parcel, is_coded)).await,
         };
         let bytes = blocks.iter().map(Vec::len).sum::<usize>().min(SITE_BYTES);
         let mut room = self.room.clone().acquire_many_owned(bytes as u32).await.expect("it is never closed");
@@ -88,29 +89,30 @@ impl FarSite {
     }
 }
 
-/// The parcel's bytes, and whether they are coded. They are only if that makes them shorter.
-fn blocks_of(parcel: &Parcel, may_code: bool) -> Result<(Vec<Vec<u8>>, bool)> {
-    let plain = || parcel.body.iter().flat_map(|part| part.chunks(BLOCK_BYTES));
-    if may_code {
-        let mut encoder = BlockEncoder::new()?;
-        let coded = plain().map(|block| encoder.encode(block)).collect::<Result<Vec<_>, _>>()?;
-        if coded.iter().map(|block| block.len() as u64).sum::<u64>() < parcel.bytes() {
-            return Ok((coded, true));
-        }
+fn blocks_of(parcel: &Parcel, is_coded: bool) -> Vec<Vec<u8>> {
+    let plain = parcel.body.iter().flat_map(|part| part.chunks(BLOCK_BYTES));
+    if !is_coded {
+        return plain.map(<[u8]>::to_vec).collect();
     }
-    Ok((plain().map(<[u8]>::to_vec).collect(), false))
+    let mut coded = vec![0; floats::max_coded_len(BLOCK_BYTES)];
+    let encode = |block| {
+        let len = floats::encode(block, &mut coded);
+        coded[..len].to_vec()
+    };
+    plain.map(encode).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
 
+    use reshard_wire::message::Head;
     use tokio::time::timeout;
 
     use super::*;
 
     fn site(sites: &FarSites, name: &str) -> Arc<FarSite> {
-        sites.of(&Crossing { site: Some(name.into()), takes_coded: true })
+        sites.of(&Crossing { site: Some(name.into()) })
     }
 
     async fn take(site: &FarSite, takes_coded: bool, body: Vec<Bytes>) -> Parcel {
@@ -141,15 +143,16 @@ mod tests {
         let (far, environment) = (site(&FarSites::default(), "far"), Environment::real());
         let hashes = (0..1000u32).flat_map(|at| reshard_base::Hash::of(&at.to_le_bytes()).0);
         let random = Bytes::from_iter(hashes);
-        let skewed = Bytes::from_iter(random.iter().map(|byte| byte % 16));
+        let skewed = Bytes::from_iter(random.iter().map(|byte| byte & 0x8f));
         let percent = async |takes_coded, bytes: &Bytes| {
-            (100 * take(&far, takes_coded, vec![bytes.clone()]).await.bytes()).div_ceil(bytes.len() as u64)
+            let may_code = takes_coded && environment.may_code(false);
+            (100 * take(&far, may_code, vec![bytes.clone()]).await.bytes()).div_ceil(bytes.len() as u64)
         };
         assert_eq!([percent(true, &random).await, percent(false, &skewed).await], [100, 100]);
-        assert!(percent(true, &skewed).await < 55);
+        assert!(percent(true, &skewed).await < 77);
         environment.note_coded(environment.threads() as u64 * (1 << 30));
         assert_eq!(percent(true, &skewed).await, 100);
         tokio::time::sleep(Duration::from_secs(4)).await;
-        assert!(percent(true, &skewed).await < 55);
+        assert!(percent(true, &skewed).await < 77);
     }
 }

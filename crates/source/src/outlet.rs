@@ -12,8 +12,11 @@ use std::{
 use parking_lot::Mutex;
 use reshard_base::Error;
 use reshard_net::Connection;
-use reshard_session::serve::{Failure, Served, reply, working};
-use reshard_wire::message::{Head, PeerResponse};
+use reshard_session::{
+    Environment,
+    serve::{Failure, Served, reply, working},
+};
+use reshard_wire::message::PeerResponse;
 use tokio::time::{Instant, timeout};
 
 use crate::{Parcel, turns::Turns};
@@ -32,6 +35,7 @@ const MAX_EXPECTED_DRAIN: Duration = Duration::from_millis(160);
 
 /// The turns in which one role sends its parcels.
 pub struct Outlet {
+    environment: Environment,
     turns: Turns,
     /// Those of the calls that give way, for which no other call must wait.
     late_turns: Turns,
@@ -44,17 +48,18 @@ pub struct Outlet {
 
 impl Outlet {
     /// The outlet of a stager.
-    pub fn of_stager() -> Self {
-        Self::new(STAGER_SENDS, false)
+    pub fn of_stager(environment: &Environment) -> Self {
+        Self::new(environment, STAGER_SENDS, false)
     }
 
     /// The outlet of a store.
-    pub fn of_store() -> Self {
-        Self::new(STORE_SENDS, true)
+    pub fn of_store(environment: &Environment) -> Self {
+        Self::new(environment, STORE_SENDS, true)
     }
 
-    fn new(turns: usize, counts_own_host: bool) -> Self {
+    fn new(environment: &Environment, turns: usize, counts_own_host: bool) -> Self {
         Self {
+            environment: environment.clone(),
             turns: Turns::new(turns),
             late_turns: Turns::new(turns),
             bulk: Default::default(),
@@ -64,7 +69,7 @@ impl Outlet {
         }
     }
 
-    /// The bytes of all payloads that it has sent.
+    /// The bytes of all payloads that it has sent. Coded ones count as what has crossed the link.
     pub fn sent_bytes(&self) -> u64 {
         self.sent_bytes.load(Relaxed)
     }
@@ -94,10 +99,7 @@ impl Outlet {
         let gives_way = !parcel.is_far && connection.gives_way();
         parcel.is_bulk |= gives_way;
         // Loopback has no queue, and patches are too short to fill one. Bytes for another site queue at that site's link.
-        if connection.is_loopback()
-            || parcel.is_far
-            || !matches!(parcel.head, Head::Packed { .. } | Head::Extent(_))
-        {
+        if connection.is_loopback() || parcel.is_far || !parcel.is_whole() {
             return self.write(connection, place, parcel).await;
         }
         let turns = if gives_way { &self.late_turns } else { &self.turns };
@@ -115,20 +117,24 @@ impl Outlet {
     }
 
     async fn write(&self, connection: &mut Connection, order: u32, parcel: Parcel) -> Served {
-        let bytes = self.counted(connection, parcel.bytes());
-        let Parcel { head, body, is_pooled, is_coded, is_bulk, permit, .. } = parcel;
+        let (plain_bytes, sent_before) = (parcel.bytes(), connection.frame_bytes().sent);
+        let Parcel { head, body, is_pooled, is_coded, may_be_coded, is_bulk, permit, .. } = parcel;
+        let codes = may_be_coded
+            && matches!(&body[..], [plain] if self.environment.chooses_to_code(connection, plain));
+        let is_coded = is_coded || codes;
         let response = Ok::<_, Error>(PeerResponse::Parcels { heads: vec![(order, head)], is_coded });
-        let mut write = pin!(async {
+        let write = async {
             if is_bulk && !connection.is_loopback() {
                 connection.send(&response).await?;
                 for part in body {
-                    self.bulk.send(connection, &part).await?;
+                    self.bulk.send(connection, &part, codes).await?;
                 }
                 return Ok(());
             }
             let mut rest = body.into_iter();
             let first = &rest.next().unwrap_or_default();
             match is_pooled {
+                _ if codes => connection.send_coded(&response, first).await?,
                 true => connection.lend(&response, first).await?,
                 false => connection.send_with(&response, first).await?,
             }
@@ -136,13 +142,17 @@ impl Outlet {
                 connection.send_payload(&part).await?;
             }
             Ok(())
-        });
-        let early = match permit {
-            Some(_permit) => timeout(PERMIT_LASTS, &mut write).await.ok(),
-            None => None,
         };
-        if let Some(written) = early { written } else { write.await }.map_err(Failure::Broken)?;
-        self.sent_bytes.fetch_add(bytes, Relaxed);
+        {
+            let mut write = pin!(write);
+            let early = match permit {
+                Some(_permit) => timeout(PERMIT_LASTS, &mut write).await.ok(),
+                None => None,
+            };
+            if let Some(written) = early { written } else { write.await }.map_err(Failure::Broken)?;
+        }
+        let bytes = if codes { connection.frame_bytes().sent - sent_before } else { plain_bytes };
+        self.sent_bytes.fetch_add(self.counted(connection, bytes), Relaxed);
         Ok(())
     }
 }

@@ -18,9 +18,11 @@ pub struct Parcel {
     pub(crate) body: Vec<Bytes>,
     /// Whether the bytes are in a pool's buffer, whose pages the kernel may send without copying them.
     pub(crate) is_pooled: bool,
-    /// Whether it goes to another site, and whether its bytes are entropy-coded for that.
+    /// Whether it goes to another site, and whether its bytes have been coded for that.
     pub(crate) is_far: bool,
     pub(crate) is_coded: bool,
+    /// Whether its bytes are plain, and its asker would take them coded.
+    pub(crate) may_be_coded: bool,
     /// Whether it yields the link to other parcels.
     pub(crate) is_bulk: bool,
     /// Counts its memory while it waits for the link.
@@ -30,7 +32,16 @@ pub struct Parcel {
 impl Parcel {
     /// A parcel whose bytes are on the heap.
     pub fn new(head: Head, body: Vec<Bytes>) -> Self {
-        Self { head, body, is_pooled: false, is_far: false, is_coded: false, is_bulk: false, permit: None }
+        Self {
+            head,
+            body,
+            is_pooled: false,
+            is_far: false,
+            is_coded: false,
+            may_be_coded: false,
+            is_bulk: false,
+            permit: None,
+        }
     }
 
     /// A parcel whose bytes are in a pool's buffer.
@@ -68,6 +79,11 @@ impl Parcel {
     /// Says whether it is for a joiner, and so yields the link to a sync.
     pub fn yielding(self, is_bulk: bool) -> Self {
         Self { is_bulk, ..self }
+    }
+
+    /// Whether it has tensors' own bytes. Deltas and cuts are entropy-coded already.
+    pub(crate) fn is_whole(&self) -> bool {
+        matches!(self.head, Head::Packed { .. } | Head::Extent(_))
     }
 
     /// Whole bytes go alone, since they take turns on the link, and may be coded.

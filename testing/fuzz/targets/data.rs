@@ -32,6 +32,7 @@ fn requests() -> [DataRequest; 5] {
         PeerRequest::Ask(Ask {
             tier: Tier::Store,
             is_optional: false,
+            takes_coded: false,
             crossing: None,
             goal: Goal { model: "m".into(), model_bytes: 0, layout: hash, publish: id.publish, base: None },
             orders: FromIterator::from_iter([Order {

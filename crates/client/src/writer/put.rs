@@ -108,10 +108,16 @@ impl Offer {
         let offer =
             StoreRequest::Put { store: store.id, turn, insists, seal: self.seal.get(), durability, base };
         let mut response = call.begin(&offer).await?;
-        if let StoreResponse::Admitted { delta: wants_delta } = response {
+        if let StoreResponse::Admitted { delta: wants_delta, takes_coded } = response {
             match delta.filter(|_| wants_delta) {
                 Some(delta) => call.send_with(&Body::Delta(delta.len() as u32), delta).await?,
-                None => self.whole()?.fetch().await?.send(&mut call).await?,
+                None => {
+                    let (pages, environment) = (self.whole()?.fetch().await?, &self.rank.session.environment);
+                    match takes_coded && call.chooses_to_code(environment, pages.memory()) {
+                        true => call.send_coded(&Body::Coded, pages.memory()).await?,
+                        false => pages.send(&mut call).await?,
+                    }
+                }
             }
             response = call.answer().await?;
         }

@@ -1,5 +1,5 @@
 use reshard_base::{ErrorKind::Unavailable, Hash};
-use reshard_net::{BLOCK_BYTES, BlockEncoder};
+use reshard_plan::floats::{self, BLOCK_BYTES};
 
 use crate::support::{Rig, TRANSPORTS, Transport, assert_fails};
 
@@ -14,62 +14,49 @@ fn weights(width: usize, len: usize) -> Vec<u8> {
 }
 
 fn coded(plain: &[u8]) -> Vec<u8> {
-    let mut encoder = BlockEncoder::new().unwrap();
-    plain.chunks(BLOCK_BYTES).flat_map(|block| encoder.encode(block).unwrap()).collect()
-}
-
-#[test]
-fn floats_lose_what_their_exponents_waste_at_any_alignment() {
-    for (width, most_percent) in [(2, 69), (4, 85)] {
-        let bytes = weights(width, BLOCK_BYTES);
-        for skipped in 0..4 {
-            let percent = 100 * coded(&bytes[skipped..]).len() / bytes.len();
-            assert!(percent < most_percent, "{percent}% for {width} bytes, from {skipped}");
-        }
-    }
+    let mut coded = vec![0; floats::max_coded_len(plain.len())];
+    let len = floats::encode(plain, &mut coded);
+    coded[..len].to_vec()
 }
 
 #[tokio::test]
 async fn coded_payloads_of_every_size_arrive_plain_between_plain_ones() {
-    let bytes = weights(2, 2 * BLOCK_BYTES + 7);
+    // The fourth block stays plain.
+    let noise = (0u32..).flat_map(|at| Hash::of(&at.to_le_bytes()).0).take(BLOCK_BYTES).collect();
+    let bytes = [weights(2, 3 * BLOCK_BYTES), noise, weights(2, 2 * BLOCK_BYTES + 7)].concat();
     for transport in TRANSPORTS {
         let (mut client, mut server) = Rig::new(transport).await.pair().await;
-        for size in (1..10).chain([BLOCK_BYTES - 1, BLOCK_BYTES, bytes.len()]) {
+        for size in (0..10).chain([BLOCK_BYTES - 1, BLOCK_BYTES, bytes.len()]) {
             let send = async {
-                server.send_with(&size, &coded(&bytes[..size])).await.unwrap();
+                server.send_coded(&size, &bytes[..size]).await.unwrap();
                 server.send_with(&(), b"plain").await.unwrap();
             };
             let receive = async {
                 assert_eq!(client.recv().await, Ok(size));
                 client.expect_coded();
-                let mut payload = vec![0; size / 3];
+                let mut payload = vec![0; size * 3 / 4];
                 client.read_payload(&mut payload).await.unwrap();
-                payload.extend(client.read_new(size - size / 3).await.unwrap());
+                payload.extend(client.read_new(size - payload.len()).await.unwrap());
                 client.recv::<()>().await.unwrap();
                 assert!(payload == bytes[..size] && client.read_new(5).await.unwrap() == b"plain");
             };
             tokio::join!(send, receive);
         }
         assert_eq!(client.frame_bytes().received, server.frame_bytes().sent);
+        assert!(server.frame_bytes().sent < 6 * BLOCK_BYTES as u64);
     }
 }
 
 #[tokio::test]
 async fn a_block_that_is_too_long_or_damaged_is_refused() {
-    let with_word = |at: usize, word: u32| {
-        let mut block = coded(&[7; 1000]);
-        block[at..at + 4].copy_from_slice(&word.to_le_bytes());
+    let with_byte = |at: usize, byte: u8| {
+        let mut block = coded(&[7; 2000]);
+        block[at] = byte;
         block
     };
-    let cases = [
-        (with_word(0, 0), "empty or over the limit"),
-        (with_word(0, BLOCK_BYTES as u32 + 1), "empty or over the limit"),
-        (with_word(4, 2 * BLOCK_BYTES as u32), "empty or over the limit"),
-        (with_word(0, 999), "damaged"),
-        (with_word(0, 1001), "damaged"),
-        (with_word(8, 0), "damaged"),
-        (coded(&[7; 1000]), "longer than it announced"),
-    ];
+    let damaged =
+        [(0, 0), (0, 9), (2, 0), (3, 255), (4, 0), (7, 1)].map(|(at, byte)| (with_byte(at, byte), "damaged"));
+    let cases = damaged.into_iter().chain([(coded(&[7; 2000]), "longer than it announced")]);
     let rig = Rig::new(Transport::Tcp).await;
     for (block, words) in cases {
         let (mut client, mut server) = rig.pair().await;
@@ -77,7 +64,7 @@ async fn a_block_that_is_too_long_or_damaged_is_refused() {
         server.send(&()).await.unwrap();
         client.expect_coded();
         let read = async {
-            client.read_new(999).await?;
+            client.read_new(1999).await?;
             client.recv::<()>().await
         };
         assert_fails(read.await, Unavailable, words);

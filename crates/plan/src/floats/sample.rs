@@ -33,7 +33,9 @@ pub(super) fn choose(block: &[u8]) -> Option<(Form, Ranking)> {
         bytes.copy_from_slice(&block[start..][..RUN_BYTES]);
     }
     let sample = sample.as_flattened();
-    FORMS.into_iter().find_map(|form| Some((form, with_form!(form, |WIDTH, BITS| rank::<WIDTH, BITS>(sample))?)))
+    FORMS
+        .into_iter()
+        .find_map(|form| Some((form, with_form!(form, |WIDTH, BITS| rank::<WIDTH, BITS>(sample))?)))
 }
 
 fn rank<const WIDTH: usize, const BITS: usize>(sample: &[u8]) -> Option<Ranking> {

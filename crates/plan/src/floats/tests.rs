@@ -56,7 +56,15 @@ fn each_kind_of_float_keeps_its_stored_bytes() {
         assert!(is_worth_coding(&plain) && coded[0] == form as u8, "{form:?}");
         (1000 * coded.len() / plain.len(), checksum(&coded))
     });
-    assert_eq!(found, [(0, 0), (0, 0), (0, 0), (0, 0)]);
+    assert_eq!(
+        found,
+        [
+            (667, 3306829393381293153),
+            (828, 14679721008453468049),
+            (834, 9384161553147249201),
+            (854, 15132503805290599773)
+        ]
+    );
 }
 
 #[test]
@@ -107,7 +115,8 @@ fn sizes_and_speeds() {
     let made = FORMS.into_iter().map(|form| (format!("{form:?}"), weights(form, LEN / 16).repeat(16)));
     for (name, plain) in file.into_iter().chain(made).chain([("random".into(), noise(LEN))]) {
         for level in Level::all() {
-            let (mut coded, mut decoded) = (vec![0; max_coded_len(4 * BLOCK_BYTES)], vec![0; 4 * BLOCK_BYTES]);
+            let (mut coded, mut decoded) =
+                (vec![0; max_coded_len(4 * BLOCK_BYTES)], vec![0; 4 * BLOCK_BYTES]);
             let (mut len, mut times) = (0, [Vec::new(), Vec::new()]);
             for part in plain.chunks_exact(decoded.len()) {
                 let began = std::time::Instant::now();

@@ -118,6 +118,7 @@ impl Stager {
         Self {
             workshop: Workshop::new(&session.environment),
             keeps: Mutex::default(),
+            outlet: Outlet::of_stager(&session.environment),
             keep_room: Room::new(&session.environment, keep_memory, budget.clone()),
             session,
             plan_budget: Arc::new(PlanBudget::of_node(budget.limit())),
@@ -127,7 +128,6 @@ impl Stager {
             models: Mutex::default(),
             views_changed: Arc::default(),
             whole_read_count: AtomicU64::new(0),
-            outlet: Outlet::of_stager(),
             waits: waits::Waits::new(),
         }
     }

@@ -21,7 +21,7 @@ const READERS_POLL: Duration = Duration::from_millis(5);
 impl Stager {
     /// Sends the parcels that a host asks for.
     pub async fn answer(&self, connection: &mut Connection, ask: Ask) -> Served {
-        let Ask { tier, goal, orders, is_optional, .. } = ask;
+        let Ask { tier, goal, orders, is_optional, takes_coded, .. } = ask;
         if !is_optional {
             self.keep_room.traffic.note();
         }
@@ -31,18 +31,25 @@ impl Stager {
             let layout = working(connection, self.session.layout(goal.layout, None)).await?;
             return self
                 .outlet
-                .answer(connection, orders, |order| keep.parcel((&goal, &layout), order, is_optional))
+                .answer(connection, orders, takes_coded, |order| {
+                    keep.parcel((&goal, &layout), order, is_optional)
+                })
                 .await;
         }
         let model =
             self.models.lock().get(&goal.model).and_then(Weak::upgrade).filter(|_| self.relay_as.is_some());
         let model = model.ok_or_else(|| Error::unavailable("this host doesn't relay the model"))?;
         if tier == Tier::Relay {
-            return self.outlet.answer(connection, orders, |order| model.relay(&goal, order)).await;
+            return self
+                .outlet
+                .answer(connection, orders, takes_coded, |order| model.relay(&goal, order))
+                .await;
         }
         let intake = working(connection, model.intake(&goal)).await?;
         let is_for_own_host = connection.is_local();
-        self.outlet.answer(connection, orders, |order| intake.parcel(order, is_for_own_host)).await
+        self.outlet
+            .answer(connection, orders, takes_coded, |order| intake.parcel(order, is_for_own_host))
+            .await
     }
 
     /// Notes the stencils that a host will ask for.

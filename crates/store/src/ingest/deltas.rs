@@ -185,7 +185,7 @@ impl Ingest {
 }
 
 async fn ask_for_delta(connection: &mut Connection, delta: &mut [u8]) -> Served {
-    reply(connection, StoreResponse::Admitted { delta: true }, &[]).await?;
+    reply(connection, StoreResponse::Admitted { delta: true, takes_coded: false }, &[]).await?;
     let read = async {
         if connection.recv::<Body>().await? != Body::Delta(delta.len() as u32) {
             return Err(Error::invalid("what came isn't the delta that was offered"));

@@ -201,9 +201,15 @@ impl Ingest {
             Ok((permit, self.cache.buffer_for(&offer.seal).await?))
         };
         let (_permit, mut arrival) = self.for_writer(connection, offer, admitted).await?;
-        reply(connection, StoreResponse::Admitted { delta: false }, &[]).await?;
-        if connection.recv::<Body>().await.map_err(Failure::Broken)? != Body::Full {
-            return Err(Failure::Broken(Error::invalid("a delta came unasked")));
+        let takes_coded = self.chains.environment.may_code_on(connection);
+        reply(connection, StoreResponse::Admitted { delta: false, takes_coded }, &[]).await?;
+        match connection.recv::<Body>().await.map_err(Failure::Broken)? {
+            Body::Full => {}
+            Body::Coded => {
+                connection.expect_coded();
+                self.chains.environment.note_coded(offer.seal.len.into());
+            }
+            Body::Delta(_) => return Err(Failure::Broken(Error::invalid("a delta came unasked"))),
         }
         if offer.durability == Durability::Disk {
             // If there is no memory for it now, it is made when the file is written.

@@ -104,7 +104,9 @@ impl Repairer {
         source: &str,
         (mut call, response): (PeerCall, StoreResponse),
     ) -> Result<(Seal, Arrival), Fault> {
-        let seal = expect!(response, StoreResponse::Extent(seal) => seal).map_err(of_source)?;
+        matches!(response, StoreResponse::CodedExtent(_)).then(|| call.expect_coded());
+        let seal = expect!(response, StoreResponse::Extent(seal) | StoreResponse::CodedExtent(seal) => seal)
+            .map_err(of_source)?;
         if seal.digest() != digest {
             return Err(Fault::Unreachable(format!("{source} sent another extent than {id}")));
         }

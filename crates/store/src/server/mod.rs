@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use reshard_base::{ErrorKind, Hash, Result, checksum, timing::CUTS_LAST};
 use reshard_net::Connection;
 use reshard_plan::{Delta, Gather, Stencil};
-use reshard_session::serve::{Served, reply, working};
+use reshard_session::serve::{Failure, Served, reply, working};
 use reshard_source::{Deltas, FarSites, Outlet, Parcel, Workshop, check_stencils};
 use reshard_wire::{
     ExtentId, PublishId,
@@ -102,7 +102,7 @@ impl Part for Server {
 
 impl Server {
     pub(crate) fn new(chains: Arc<Chains>, cache: Arc<Cache>) -> Arc<Self> {
-        let (workshop, outlet) = (Workshop::new(&chains.environment), Outlet::of_store());
+        let (workshop, outlet) = (Workshop::new(&chains.environment), Outlet::of_store(&chains.environment));
         let (far_sites, lately_cut, duties) = Default::default();
         let differences = Semaphore::new(catching_up::DIFFERENCES_AT_ONCE);
         Arc::new(Self { chains, cache, workshop, outlet, far_sites, differences, lately_cut, duties })
@@ -122,15 +122,16 @@ impl Server {
     pub async fn answer(
         self: &Arc<Self>,
         connection: &mut Connection,
-        Ask { goal, orders, is_optional, crossing, .. }: Ask,
+        Ask { goal, orders, is_optional, takes_coded, crossing, .. }: Ask,
     ) -> Served {
         // Its own link limits another site. So its requests are no duty, and no traffic that repair or saving yields to.
         if let Some(crossing) = crossing {
             connection.pace();
             let (site, environment) = (self.far_sites.of(&crossing), &self.chains.environment);
-            let prepare =
-                |order| site.take(environment, crossing.takes_coded, self.parcel(&goal, order, Asker::Far));
-            return self.outlet.answer(connection, orders, prepare).await;
+            let is_encrypted = connection.is_encrypted();
+            let may_code = || takes_coded && environment.may_code(is_encrypted);
+            let prepare = |order| site.take(environment, may_code(), self.parcel(&goal, order, Asker::Far));
+            return self.outlet.answer(connection, orders, false, prepare).await;
         }
         if is_optional && self.duties.are_pressing() {
             return reply(connection, PeerResponse::Declined, &[]).await;
@@ -138,7 +139,7 @@ impl Server {
         let _duty = (!is_optional).then(|| self.duties.begin());
         self.chains.traffic.note();
         let asker = if is_optional { Asker::Patient } else { Asker::Waiting };
-        self.outlet.answer(connection, orders, |order| self.parcel(&goal, order, asker)).await
+        self.outlet.answer(connection, orders, takes_coded, |order| self.parcel(&goal, order, asker)).await
     }
 
     /// Notes the stencils that a host will ask for.
@@ -373,7 +374,11 @@ impl Server {
     ) -> Served {
         let copy = self.chains.find_readable(id, digest)?;
         let bytes = working(connection, async { Ok(self.cache.read_to_send(&copy).await?) }).await?;
-        reply(connection, StoreResponse::Extent(copy.seal.clone()), &bytes).await
+        if !self.chains.environment.chooses_to_code(connection, &bytes) {
+            return reply(connection, StoreResponse::Extent(copy.seal.clone()), &bytes).await;
+        }
+        let response = Result::<_>::Ok(StoreResponse::CodedExtent(copy.seal.clone()));
+        connection.send_coded(&response, &bytes).await.map_err(Failure::Broken)
     }
 }
 

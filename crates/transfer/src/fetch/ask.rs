@@ -98,7 +98,9 @@ impl<'a> Asker<'a> {
         let Some(mut call) = opened else { return Ok(None) };
         let (crossing, is_answered) = (is_far.then(|| session.crossing()), vec![false; orders.len()]);
         let orders = orders.into_iter().collect();
-        call.send(&PeerRequest::Ask(Ask { tier, is_optional, goal: goal.clone(), orders, crossing })).await?;
+        let takes_coded = call.takes_coded(&session.environment, is_far);
+        let ask = Ask { tier, is_optional, goal: goal.clone(), orders, takes_coded, crossing };
+        call.send(&PeerRequest::Ask(ask)).await?;
         let (publish, heads) = (goal.publish, Default::default());
         Ok(Some(Answers {
             call,

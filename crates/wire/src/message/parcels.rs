@@ -38,6 +38,9 @@ pub struct Ask {
     pub goal: Goal,
     /// The parcels.
     pub orders: Orders,
+    /// Whether the asker has the cores to decode whole bytes, and a link on which that gains anything.
+    #[serde(rename = "c", default, skip_serializing_if = "std::ops::Not::not")]
+    pub takes_coded: bool,
     /// Present if the source is at another site than the asker.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub crossing: Option<Crossing>,
@@ -48,8 +51,6 @@ pub struct Ask {
 pub struct Crossing {
     /// The asker's site.
     pub site: Option<Arc<str>>,
-    /// Whether the asker has the cores to decode entropy-coded bytes.
-    pub takes_coded: bool,
 }
 
 /// Names a transfer.

@@ -24,6 +24,8 @@ pub struct Base {
 pub enum Body {
     /// The whole extent.
     Full,
+    /// The whole extent, coded.
+    Coded,
     /// A delta of this many bytes against the base that was offered.
     Delta(u32),
 }

@@ -73,9 +73,11 @@ pub enum StoreResponse {
     Unsound(Vec<ExtentId>),
     Uploaded(super::Uploaded),
     Room(Vec<u64>),
-    /// `delta` asks for the delta that was offered. Otherwise the store needs the whole extent.
+    /// `delta` asks for the delta that was offered. Otherwise the store needs the whole extent, which may be coded if it
+    /// `takes_coded`.
     Admitted {
         delta: bool,
+        takes_coded: bool,
     },
     /// `is_delta` tells whether the store has a delta from the base that was offered.
     Kept {
@@ -84,6 +86,8 @@ pub enum StoreResponse {
         file_bytes: u64,
     },
     Extent(Seal),
+    /// The same, but its bytes follow coded.
+    CodedExtent(Seal),
     Ancestry(Vec<Ancestor>),
     Remains(Remains),
     /// See [`Scraps`](crate::salvage::Scraps).

@@ -60,7 +60,8 @@ fn a_hosts_link_is_shared_by_its_connections() {
     run_fleet(plan, 0, async |fleet| {
         fleet.publish(1.0).await;
         fleet.join([0]).await;
-        let bound = Duration::from_secs_f64(fleet.plan.model_bytes() as f64 / BYTES_PER_S as f64);
+        // The weights cross coded, in two thirds of their bytes.
+        let bound = Duration::from_secs_f64((fleet.plan.model_bytes() * 2 / 3) as f64 / BYTES_PER_S as f64);
         let times = timeout(bound * 12 / 10, fleet.read([0], Selector::Latest)).await;
         assert!(times.as_ref().is_ok_and(|times| times[0] > bound), "{times:?} against {bound:?}");
     });

@@ -260,6 +260,7 @@ async fn past_a_limit_a_node_refuses_and_allocates_little() {
     let ask = PeerRequest::Ask(Ask {
         tier: Tier::Store,
         is_optional: false,
+        takes_coded: false,
         crossing: None,
         goal: Goal {
             model: "m".into(),

@@ -29,7 +29,7 @@ use rustix::{
 use serde_json::Value;
 
 const MODEL: &str = "a-secret-model";
-/// Fills the captured tensor, so that any packet of it would show.
+/// Starts each KiB of the captured tensor, so that any packet of it would show. The rest is random, so none is coded.
 const MARKER: &[u8; 16] = b"<tensor's bytes>";
 
 /// Hosts, of which the first three vote and store. Each process has the home's `hosts` as its `/etc/hosts`.
@@ -154,7 +154,7 @@ fn capture(init: &[&str]) -> Option<(Vec<u8>, Vec<String>)> {
     });
     site.start_by_address(5, init);
     let mut model: Model = random_model(1, &[("w", safetensors::Dtype::U8, &[64, 16384])]);
-    model.get_mut("w").unwrap().bytes = MARKER.repeat(1 << 16);
+    model.get_mut("w").unwrap().bytes.chunks_mut(1024).for_each(|part| part[..16].copy_from_slice(MARKER));
     site.client(0, "writer", async |store| publish(&store, MODEL, &model).await.unwrap());
     let (whole, both_open) = (cut(&model, &[]), std::sync::Barrier::new(2));
     let read = async |store: Store| {

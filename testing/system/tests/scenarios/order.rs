@@ -92,6 +92,7 @@ async fn a_relay_gives_no_parcel_to_a_host_with_another_order() {
         let request = PeerRequest::Ask(Ask {
             tier: Tier::Relay,
             is_optional: false,
+            takes_coded: false,
             crossing: None,
             goal: Goal {
                 model: MODEL.into(),

@@ -68,8 +68,10 @@ impl Bytewise for Avx2 {
                 parts[2 * half + 1] = _mm256_unpackhi_epi8(low, high);
             }
             for part in 0..if TURNS { 4 } else { 0 } {
-                parts[part] =
-                    _mm256_or_si256(_mm256_srli_epi16::<1>(parts[part]), _mm256_slli_epi16::<15>(parts[part]));
+                parts[part] = _mm256_or_si256(
+                    _mm256_srli_epi16::<1>(parts[part]),
+                    _mm256_slli_epi16::<15>(parts[part]),
+                );
             }
             *pairs = transmute::<[__m256i; 4], Pairs>(parts);
         }
@@ -133,7 +135,8 @@ impl Bytewise for Avx512 {
         unsafe {
             let [mut first, mut second] = transmute::<Pairs, [__m512i; 2]>(*pairs);
             if TURNS {
-                (first, second) = (_mm512_shldi_epi16::<1>(first, first), _mm512_shldi_epi16::<1>(second, second));
+                (first, second) =
+                    (_mm512_shldi_epi16::<1>(first, first), _mm512_shldi_epi16::<1>(second, second));
             }
             let [even, odd, ..] = transmute::<[Group; 4], [__m512i; 4]>(PLACES);
             transmute::<[__m512i; 2], [Group; 2]>([
@@ -152,7 +155,8 @@ impl Bytewise for Avx512 {
             let mut first = _mm512_permutex2var_epi8(low, first, high);
             let mut second = _mm512_permutex2var_epi8(low, second, high);
             if TURNS {
-                (first, second) = (_mm512_shrdi_epi16::<1>(first, first), _mm512_shrdi_epi16::<1>(second, second));
+                (first, second) =
+                    (_mm512_shrdi_epi16::<1>(first, first), _mm512_shrdi_epi16::<1>(second, second));
             }
             *pairs = transmute::<[__m512i; 2], Pairs>([first, second]);
         }

@@ -383,7 +383,14 @@ fn peer_requests(known: &Known) -> Vec<PeerRequest> {
             let forms = [Form::Uncut, Form::Packed(name, Gather::of_range(0..1))];
             let orders =
                 forms.map(|form| Order { extent: known.extent.clone().into(), form }).into_iter().collect();
-            requests.push(Ask(self::Ask { tier, is_optional: false, crossing: None, goal, orders }));
+            requests.push(Ask(self::Ask {
+                tier,
+                is_optional: false,
+                takes_coded: false,
+                crossing: None,
+                goal,
+                orders,
+            }));
         }
     }
     requests
