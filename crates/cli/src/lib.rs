@@ -62,7 +62,7 @@ enum Command {
     Kubernetes(kubernetes::KubernetesCommand),
     /// List the models, or one model's versions
     Ls(inspect::LsArgs),
-    /// Explain a version: its layout, where its bytes are, and its slowest hosts
+    /// Explain a version: its layout, its stores, and its slowest replicas and hosts
     Show(inspect::ShowArgs),
     /// Count each tensor's elements that differ between two versions
     Diff(inspect::DiffArgs),
@@ -70,6 +70,8 @@ enum Command {
     Status(inspect::StatusArgs),
     /// List a model's open readers, and how far behind each is
     Readers(inspect::ReadersArgs),
+    /// Write a version's way from publish to each replica's first token, for Perfetto
+    Trace(inspect::TraceArgs),
     /// Keep a replica of an inference engine at the newest version, or at a pin
     Follow(follow::FollowArgs),
     /// Delete a version or a whole model
@@ -186,6 +188,7 @@ fn run(command: Command, program: Vec<OsString>, words: Vec<OsString>) -> Result
         Command::Diff(args) => runtime::run(inspect::diff(args)),
         Command::Status(args) => runtime::run(inspect::status(args)),
         Command::Readers(args) => runtime::run(inspect::readers(args)),
+        Command::Trace(args) => runtime::run(inspect::trace(args)),
         Command::Follow(args) => runtime::block_on(follow::follow(args)).map(|()| 0),
         Command::Rm(args) => runtime::run(manage::rm(args)),
         Command::Pin(args) => runtime::run(manage::pin(args)),

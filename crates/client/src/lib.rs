@@ -51,7 +51,7 @@ mod writer;
 pub use archive::ArchiveOptions;
 pub use claim::Succession;
 pub use diff::{Diff, TensorDiff};
-pub use fleet::{BeingWritten, Listing, ListingOptions, NotApplied};
+pub use fleet::{BeingWritten, Listing, ListingOptions, NotApplied, Point, Tracer};
 pub use hold::{Held, Tensor};
 pub use memory::{Device, DeviceMemory, PatchSet, Patched, Pieces, Prior, ViewMemory, Window, WriteError};
 pub use reader::{Changed, Checked, LastRead, Reader, Staged, Writing};
@@ -62,9 +62,9 @@ pub use reshard_net::{Address, Traffic, Url};
 pub use reshard_plan::{DType, Destinations, Layout, RawArray, Shard, Sources, Sum, TensorInfo, View};
 pub use reshard_wire::{
     Among, ArchiveSettings, ArchiveState, ArchiveStatus, ClusterStatus, Durability, Fleet, Footprint,
-    GroupPhase, GroupStatus, HoldStatus, Manifest, ModelSummary, NodeStats, NodeStatus, PublishOptions,
-    Quota, ReaderState, ReaderStatus, Selector, Settings, SyncReport, Tenure, UpgradeStatus, Usage,
-    VersionInfo, VersionState, VoterStatus,
+    GroupPhase, GroupStatus, HoldStatus, Manifest, ModelSummary, ModelTrace, NodeStats, NodeStatus,
+    PublishOptions, Quota, ReaderState, ReaderStatus, Selector, Settings, SyncReport, Tenure, UpgradeStatus,
+    Usage, VersionInfo, VersionState, VoterStatus,
 };
 pub use reshard_wire::{
     launch::{ClaimId, LaunchId},

@@ -44,6 +44,9 @@ pub struct Sighting {
     pub stale: Option<u64>,
     /// Its host's monotonic clock.
     pub clock_ms: u64,
+    /// The last versions that it has given tokens with, and how long ago it gave the first.
+    #[serde(default)]
+    pub first_tokens: Vec<(u64, u64)>,
 }
 
 #[derive(Deserialize)]

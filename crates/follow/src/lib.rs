@@ -10,6 +10,7 @@ mod lag;
 mod proof;
 mod running;
 mod state;
+mod timeline;
 mod token;
 mod update;
 mod watching;
@@ -23,7 +24,7 @@ use std::{
 
 pub use proof::{Admission, admit, proof};
 use reshard_base::{Error, Result};
-use reshard_client::{Selector, Store};
+use reshard_client::{Listing, Selector, Store};
 use reshard_wire::limits::{check_name, check_pin};
 pub use running::Running;
 pub use state::{Status, Update};
@@ -76,6 +77,8 @@ pub struct Follower {
     looking: Mutex<()>,
     id: u64,
     reports: AtomicU64,
+    /// Its line in the model's timeline, while it runs and knows its cluster.
+    listing: parking_lot::Mutex<Option<Listing>>,
 }
 
 impl Follower {
@@ -99,6 +102,7 @@ impl Follower {
             looking: Mutex::new(()),
             id: reshard_base::random_u64(),
             reports: AtomicU64::new(0),
+            listing: Default::default(),
         })
     }
 
@@ -109,7 +113,7 @@ impl Follower {
         connect: impl Fn() -> Connecting,
         stop: impl Future<Output = ()>,
     ) -> Result<()> {
-        let connected = OnceLock::new();
+        let (connected, _listed) = (OnceLock::new(), timeline::Unlists(self));
         let with_cluster = async {
             let store = loop {
                 match unless_fatal(connect().await)? {
@@ -117,7 +121,7 @@ impl Follower {
                     Err(error) => self.outwait(error).await,
                 }
             };
-            tokio::try_join!(self.watch_model(store), self.watch_rollout(store), self.keep_updating(store))
+            tokio::try_join!(biased; self.keep_listed(store), self.watch_model(store), self.watch_rollout(store), self.keep_updating(store))
         };
         tokio::select! {
             failure = with_cluster => return failure.map(drop),

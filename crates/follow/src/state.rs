@@ -77,6 +77,8 @@ pub struct State {
     /// Present once the cluster has answered.
     lag: Option<Lag>,
     pub failed: Option<u64>,
+    /// The version that it is bringing the replica to.
+    pub updating_to: Option<u64>,
     /// Present while the replica wants a turn or uses one.
     pub attempt: Option<u64>,
     attempts: u64,

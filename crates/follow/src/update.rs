@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reshard_base::{Error, Result};
-use reshard_client::{Selector, Store, Tenure};
+use reshard_client::{Point, Selector, Store, Tenure};
 use tokio::time::{Instant, timeout};
 
 use crate::{Follower, Update, engine::Applied, state::State};
@@ -35,15 +35,22 @@ impl Follower {
     /// Also returns the version's commit time.
     async fn update(&self, store: &Store, version: u64) -> Result<(Update, u64)> {
         let (model, cluster, began) = (&self.options.model, store.url().cluster_id(), Instant::now());
+        let tracer = self.tracer();
+        tracer.pass(version, Point::Asked);
+        self.state.send_modify(|state| state.updating_to = Some(version));
         let held =
             store.hold_for(model, Selector::Number(version), Tenure::Lease, self.options.timeout).await?;
         let received_bytes = self.engine.stage(cluster, held.version()).await?.received_bytes;
         let staged = Instant::now();
+        tracer.pass(version, Point::Staged);
         let start_by_ms = self.clear_to_load(store, version).await?;
         let (stage_s, queued_s) = ((staged - began).as_secs_f64(), staged.elapsed().as_secs_f64());
         self.state.send_modify(|state| state.is_applying = true);
+        tracer.pass(version, Point::Paused);
         let Applied { pause_s, recomputed_tokens } =
             self.engine.apply(cluster, held.version(), start_by_ms).await?;
+        tracer.count(version, received_bytes, recomputed_tokens);
+        tracer.pass(version, Point::Loaded);
         Ok((
             Update { version, received_bytes, stage_s, queued_s, pause_s, recomputed_tokens },
             held.version().time_ms,
@@ -72,9 +79,12 @@ impl Follower {
 
     fn note_outcome(&self, version: u64, outcome: &Result<(Update, u64)>) {
         let model = &self.options.model;
+        if let Err(error) = outcome {
+            self.tracer().remark(version, &format!("an attempt failed: {error}"));
+        }
         self.state.send_modify(|state| {
             (state.attempt, state.failed) = (None, outcome.is_err().then_some(version));
-            state.is_applying = false;
+            (state.is_applying, state.updating_to) = (false, None);
             let describe = |error| format!("version {version} of model {model:?} wasn't loaded: {error}");
             state.update_error = outcome.as_ref().err().map(describe);
             if let Ok((update, time_ms)) = outcome {

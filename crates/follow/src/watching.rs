@@ -28,6 +28,7 @@ impl Follower {
         loop {
             let (verdict, asked_at) = (self.read(State::verdict), Instant::now());
             let sighting = unless_fatal(self.engine.status(verdict, false).await)?;
+            sighting.iter().for_each(|sighting| self.trace_sighting(sighting));
             self.state.send_modify(|state| state.note_sighting(sighting, asked_at, Instant::now()));
             let has_news = self.until(|state| (state.verdict() != verdict).then_some(()));
             _ = timeout(FOLLOWER_REPORTS_EVERY, has_news).await;

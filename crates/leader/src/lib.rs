@@ -297,6 +297,7 @@ impl Leader {
         let survey = || self.state.racks(&Step { now, unix_ms, catalog, racks: &Racks::default(), outbox });
         let racks = self.racks.get_or_insert_with(survey);
         let step = &mut Step { now, unix_ms, catalog, racks, outbox };
+        self.state.timeline.note_start(step);
         match event {
             Event::Request(call, request, scope) => {
                 if let Err(error) = self.state.request(step, call, request, scope) {
@@ -417,6 +418,7 @@ impl State {
             Timeline { detail } => {
                 step.reply(call, Ok(CatalogResponse::Timeline(self.timeline.report(detail, &scope))))
             }
+            Trace(query) => step.reply(call, self.timeline.trace(step, &self.fleets, query, &scope)),
             Heartbeat(heartbeat) => self.heartbeat(step, call, heartbeat, &scope)?,
             Report(_) | AwaitRoll { .. } | Readers { .. } | WaitApplied { .. } => {
                 self.fleets.request(step, &self.holds, call, request)?

@@ -1,5 +1,7 @@
 //! The last few syncs, for operators. It is lost with the leadership, and nothing else depends on it.
 
+mod traces;
+
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, btree_map::Entry},
@@ -9,24 +11,29 @@ use reshard_base::{NodeId, Scope};
 
 use super::Step;
 use reshard_wire::{
-    HostReport, MAX_SOURCES, PublishId, PublishReport, StagingReport, StagingState, SyncReport,
+    HostReport, MAX_SOURCES, PublishId, PublishReport, RankTimes, RankTrace, StagingReport, StagingState,
+    SyncReport, TrainerTrace,
     message::{Heartbeat, Receipt},
 };
 
 /// How many versions of each model are remembered.
-const SYNCS_KEPT: usize = 24;
+pub(crate) const SYNCS_KEPT: usize = 24;
 /// Of all models together it is at most this many. Every model's newest comes before any model's second newest.
 const SYNCS_KEPT_IN_ALL: usize = 256;
 /// The most hosts that are remembered for one version.
 const HOSTS_KEPT: usize = 2048;
 /// The hosts that a report lists, with their sources, for the version that was asked about.
 const HOSTS_IN_DETAIL: usize = 128;
+/// So many of the ranks that were blocked longest are remembered, and as many of the last to finish.
+const RANKS_KEPT: usize = 32;
 
 /// An open publish. Times are Unix milliseconds, as a commit's is.
 #[derive(Debug)]
 struct Publishing {
     first_receipt_ms: u64,
     closed_ms: BTreeMap<u32, u64>,
+    /// When each rank called `publish`, and what it did then.
+    calls: BTreeMap<u32, (u64, RankTimes)>,
 }
 
 impl Publishing {
@@ -40,19 +47,50 @@ impl Publishing {
             last_rank_behind_ms: last_ms - ranks[(ranks.len() - 1) / 2].0,
         })
     }
+
+    fn trace(&self, commit_ms: u64) -> Option<TrainerTrace> {
+        let mut ranks = Vec::from_iter(self.calls.iter().map(|(&rank, &(called_ms, times))| RankTrace {
+            rank,
+            lead_ms: commit_ms.saturating_sub(called_ms),
+            times,
+        }));
+        let first = *ranks.iter().max_by_key(|rank| rank.lead_ms)?;
+        let mut kept = BTreeMap::from([(first.rank, first)]);
+        ranks.sort_by_key(|rank| rank.lead_ms.saturating_sub(rank.times.total_ms()));
+        kept.extend(ranks.iter().take(RANKS_KEPT).map(|it| (it.rank, *it)));
+        ranks.sort_by_key(|rank| Reverse(rank.times.blocked_ms()));
+        kept.extend(ranks.iter().take(RANKS_KEPT).map(|it| (it.rank, *it)));
+        let (lead_ms, blocked_ms) = (first.lead_ms, ranks[0].times.blocked_ms());
+        Some(TrainerTrace { lead_ms, blocked_ms, ranks: kept.into_values().collect() })
+    }
 }
 
 #[derive(Debug)]
 struct Record {
     model: String,
     version: u64,
+    step: Option<i64>,
     time_ms: u64,
+    /// Whether that is this leader's clock.
+    is_timed_here: bool,
     footprint: Option<reshard_wire::Footprint>,
     publishing: Option<PublishReport>,
+    trainer: Option<TrainerTrace>,
     hosts: BTreeMap<NodeId, HostReport>,
 }
 
 impl Record {
+    /// An empty one, if the publish is a version.
+    fn new(step: &Step, start: Option<&Start>, publish: PublishId) -> Option<Self> {
+        let (model, version) = step.catalog.name_of(publish)?.clone();
+        let reshard_wire::VersionInfo { time_ms, footprint, step, .. } =
+            *step.catalog.version_of(publish)?.info;
+        let (publishing, trainer, hosts) = Default::default();
+        let is_timed_here =
+            start.and_then(|start| start.latest.get(&model)).is_none_or(|latest| version > *latest);
+        Some(Self { model, version, step, time_ms, is_timed_here, footprint, publishing, trainer, hosts })
+    }
+
     fn report(&self, publish: PublishId, detailed: bool) -> SyncReport {
         let mut hosts: Vec<_> = self.hosts.values().collect();
         hosts.sort_by_key(|host| Reverse(host.staging.wait_ms));
@@ -81,19 +119,42 @@ impl Record {
     }
 }
 
+/// How things stood when this leader began.
+#[derive(Debug)]
+struct Start {
+    unix_ms: u64,
+    /// Each model's last version. Other leaders' clocks have timed the commits up to that.
+    latest: BTreeMap<String, u64>,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Timeline {
+    start: Option<Start>,
     open: BTreeMap<PublishId, Publishing>,
     records: BTreeMap<PublishId, Record>,
 }
 
 impl Timeline {
+    /// It is called before each event, and heeds the first.
+    pub fn note_start(&mut self, step: &Step) {
+        self.start.get_or_insert_with(|| Start {
+            unix_ms: step.unix_ms,
+            latest: step.catalog.models.iter().map(|(name, model)| (name.clone(), model.latest)).collect(),
+        });
+    }
+
     pub fn note_receipt(&mut self, step: &Step, receipt: &Receipt) {
         if let Ok(None) = step.catalog.outcome(receipt.publish) {
-            let fresh = Publishing { first_receipt_ms: step.unix_ms, closed_ms: BTreeMap::new() };
+            let fresh = Publishing {
+                first_receipt_ms: step.unix_ms,
+                closed_ms: BTreeMap::new(),
+                calls: BTreeMap::new(),
+            };
             let publishing = self.open.entry(receipt.publish).or_insert(fresh);
             let ranks = step.catalog.groups[&receipt.publish.group].sealed.tokens.len();
-            if receipt.closing.is_some() && (receipt.rank as usize) < ranks {
+            if let Some(closing) = receipt.closing.as_ref().filter(|_| (receipt.rank as usize) < ranks) {
+                let called_ms = step.unix_ms.saturating_sub(closing.times.total_ms());
+                publishing.calls.entry(receipt.rank).or_insert((called_ms, closing.times));
                 publishing.closed_ms.insert(receipt.rank, step.unix_ms);
             }
         }
@@ -129,7 +190,11 @@ impl Timeline {
                     whole_reason: told.or_else(|| record.hosts.get(&beat.peer.id)?.whole_reason.clone()),
                     host: beat.host.clone(),
                     address: beat.peer.address.clone(),
-                    asked_ms: step.unix_ms.saturating_sub(*age_ms).saturating_sub(record.time_ms),
+                    asked_ms: if record.is_timed_here {
+                        step.unix_ms.saturating_sub(*age_ms).saturating_sub(record.time_ms)
+                    } else {
+                        0
+                    },
                     staging: staging.clone(),
                 };
                 record.hosts.insert(beat.peer.id, report);
@@ -137,14 +202,19 @@ impl Timeline {
         }
     }
 
-    pub fn tick(&mut self, step: &Step) {
+    fn note_commits(&mut self, step: &Step) {
         let decided =
             self.open.extract_if(.., |publish, _| !matches!(step.catalog.outcome(*publish), Ok(None)));
         for (publish, publishing) in decided.collect::<Vec<_>>() {
             if let Some(record) = self.record(step, publish) {
                 record.publishing = publishing.report(record.time_ms);
+                record.trainer = publishing.trace(record.time_ms);
             }
         }
+    }
+
+    pub fn tick(&mut self, step: &Step) {
+        self.note_commits(step);
         let (mut newer, mut ranked) = (BTreeMap::<&str, usize>::new(), Vec::new());
         for (_, publish) in self.newest_first() {
             let place = newer.entry(&self.records[&publish].model).or_default();
@@ -174,17 +244,7 @@ impl Timeline {
     /// The publish's record, which is begun if it is a version.
     fn record(&mut self, step: &Step, publish: PublishId) -> Option<&mut Record> {
         if let Entry::Vacant(vacant) = self.records.entry(publish) {
-            let (model, version) = step.catalog.name_of(publish)?.clone();
-            let reshard_wire::VersionInfo { time_ms, footprint, .. } =
-                *step.catalog.version_of(publish)?.info;
-            vacant.insert(Record {
-                model,
-                version,
-                time_ms,
-                footprint,
-                publishing: None,
-                hosts: BTreeMap::new(),
-            });
+            vacant.insert(Record::new(step, self.start.as_ref(), publish)?);
         }
         self.records.get_mut(&publish)
     }

@@ -7,7 +7,9 @@ use reshard_net::{Access, Role};
 use reshard_wire::{
     Condition,
     change::Change,
-    message::{CatalogRequest, DataRequest, Heartbeat, LocalRequest, PeerRequest, StoreRequest, Subject},
+    message::{
+        CatalogRequest, DataRequest, Heartbeat, LocalRequest, PeerRequest, StoreRequest, Subject, TraceQuery,
+    },
 };
 
 pub(crate) struct Needs {
@@ -40,6 +42,8 @@ impl Needs {
             Models | Names | Quotas | Fleets | Status | SilentHolds | Timeline { .. } | Renew { .. } => {
                 needs(Reader, [])
             }
+            Trace(TraceQuery::Summaries) => needs(Reader, []),
+            Trace(TraceQuery::Model { model, .. }) => needs(Reader, [named(model)]),
             // The request inside is checked in its place, and the leader refuses one that is wrapped twice.
             ByHash(_) => needs(Reader, []),
             Watch { model, .. } | WatchPin { model, .. } | Upcoming { model } | Info { model, .. } => {
@@ -76,7 +80,9 @@ impl Needs {
             FinishUpgrade | ArchivedModels => needs(Admin, [Subject::Cluster]),
             Readers { model } | WaitApplied { model, .. } => needs(Reader, [named(model)]),
             // The ids of reporters and readers are random, and only voters are ever told them.
-            Report(report) => needs(Reader, report.changed.iter().map(|reader| named(&reader.model))),
+            Report(report) => {
+                needs(Reader, report.changed.iter().chain(&report.ended).map(|it| named(&it.model)))
+            }
             Follow(report) => needs(Reader, [named(&report.model)]),
             // So are those of watchers.
             AwaitRoll { .. } | Listen { .. } => needs(Reader, []),

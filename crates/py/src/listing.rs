@@ -19,6 +19,12 @@ impl Listing {
         self.handle.get().iter().for_each(|listing| listing.set(version));
     }
 
+    /// For the timeline of a target whose reader isn't traced: it has begun to stage this version, or to write it.
+    fn begin(&self, version: u64, writes: bool) {
+        let point = if writes { client::Point::Paused } else { client::Point::Asked };
+        self.handle.get().iter().for_each(|listing| listing.tracer().pass(version, point));
+    }
+
     fn close(&self) {
         self.handle.close();
     }

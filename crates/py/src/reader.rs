@@ -33,6 +33,7 @@ pub struct Reader {
 
 impl Reader {
     pub fn new(handle: Handle<client::Reader>, bytes: u64, listing: Option<client::Listing>) -> Self {
+        listing.iter().zip(handle.get()).for_each(|(listing, reader)| reader.trace_to(listing));
         Self {
             listing: listing.map(|listing| handle.child("reader", listing.closing_with_its_store())),
             handle,
@@ -70,6 +71,13 @@ impl Reader {
             "staged version or its reader",
             Staging { outcome, changed: parking_lot::Mutex::default(), listing, _task: task },
         )))
+    }
+
+    /// It does nothing once either is closed.
+    fn trace_to(&self, listing: &crate::listing::Listing) {
+        if let (Ok(reader), Ok(listing)) = (self.handle.get(), listing.handle.get()) {
+            reader.trace_to(&listing);
+        }
     }
 
     /// Lists the reader with the version of the arrays that it was given in place of its last.

@@ -20,6 +20,9 @@ struct Options {
     pin: Option<String>,
     step: Option<i64>,
     move_pin: bool,
+    /// The seconds that the call has spent on preparing, and on waiting for the last commit.
+    #[pyo3(default)]
+    spent: (f64, f64),
 }
 
 /// A new launch's id.
@@ -40,7 +43,7 @@ pub struct Writer(
 #[pymethods]
 impl Writer {
     fn publish(&self, py: Python<'_>, arrays: &Arrays, options: Options, timeout: f64) -> PyResult<Commit> {
-        let Options { version, meta, pin, step, move_pin } = options;
+        let Options { version, meta, pin, step, move_pin, spent } = options;
         let options = PublishOptions { version, meta, pin, step, move_pin, restored: None };
         let (locked, _owners) = arrays.lock(py)?;
         let commit = self.0.call(py, async |writer| {
@@ -49,6 +52,7 @@ impl Writer {
                 let (mut turn, left) = take_turn(&writer, timeout.saturating_sub(began.elapsed())).await?;
                 let writer = turn.as_mut().ok_or_else(closed)?;
                 if !writer.is_committing() {
+                    writer.note_spent(seconds(spent.0), seconds(spent.1) + began.elapsed());
                     return writer.publish(locked.sources()?, options, left).await;
                 }
                 // Another thread has published since this one was ready.

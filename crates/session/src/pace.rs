@@ -85,6 +85,7 @@ impl Manner {
                     | Names
                     | Status
                     | Timeline { .. }
+                    | Trace(_)
                     | Fleets
                     | Readers { .. }
             ),

@@ -15,13 +15,24 @@ use reshard_net::Connection;
 use reshard_wire::message::{CatalogRequest, CatalogResponse, ReaderReport, Repeat, Repeated, Report, Roll};
 use tokio::{
     sync::{Notify, watch},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{Session, expect};
 
 /// The least time between two reports, in which the changes of a host's readers gather.
 const GATHER_FOR: Duration = Duration::from_millis(20);
+/// The most readers whose last reports wait for the leader. Any more end without one.
+const MAX_ENDED: usize = 1024;
+
+/// A report, and when it was made.
+type Dated = (ReaderReport, Instant);
+
+fn aged((report, made): &Dated) -> ReaderReport {
+    let mut report = report.clone();
+    report.course.age_by(made.elapsed());
+    report
+}
 
 /// What has come back from the leader.
 #[derive(Clone, Copy, Default)]
@@ -34,7 +45,9 @@ pub struct Heard {
 
 #[derive(Default)]
 struct Readers {
-    open: BTreeMap<u64, ReaderReport>,
+    open: BTreeMap<u64, Dated>,
+    /// The last reports of those that have ended since the last report was made.
+    ended: Vec<Dated>,
     /// The ids of those that have opened, changed or closed since the last report was made.
     changed: BTreeSet<u64>,
     edits: u64,
@@ -64,7 +77,7 @@ impl Session {
     pub fn report_reader(self: &Arc<Self>, report: ReaderReport) -> u64 {
         let mut readers = self.reporter.readers.lock();
         readers.changed.insert(report.id);
-        readers.open.insert(report.id, report);
+        readers.open.insert(report.id, (report, Instant::now()));
         readers.edits += 1;
         self.reporter.news.notify_one();
         if !std::mem::replace(&mut readers.is_reporting, true) {
@@ -80,6 +93,16 @@ impl Session {
         readers.changed.insert(id);
         readers.edits += 1;
         self.reporter.news.notify_one();
+    }
+
+    /// Withdraws a reader that has ended, with a last report that says how.
+    pub fn end_reader(&self, last: ReaderReport) {
+        let (id, mut readers) = (last.id, self.reporter.readers.lock());
+        if readers.ended.len() < MAX_ENDED {
+            readers.ended.push((last, Instant::now()));
+        }
+        drop(readers);
+        self.withdraw_reader(id);
     }
 
     /// Waits until the leader knows of all readers that have opened, changed or closed so far.
@@ -225,8 +248,9 @@ impl Reports<'_> {
             reporter: self.id,
             sequence: self.sequence,
             follows: self.follows,
-            changed: ids.iter().filter_map(|id| readers.open.get(id).cloned()).collect(),
+            changed: ids.iter().filter_map(|id| readers.open.get(id).map(aged)).collect(),
             closed: ids.into_iter().filter(|id| !readers.open.contains_key(id)).collect(),
+            ended: std::mem::take(&mut readers.ended).iter().map(aged).collect(),
             lifeline: self.lifeline.as_ref().map(|(name, _)| *name),
         };
         (report, readers.edits)

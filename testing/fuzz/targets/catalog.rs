@@ -106,6 +106,7 @@ fn conversation(group: u64) -> Vec<u8> {
     requests.extend([
         requests[0].clone(),
         Request::Timeline { detail: None },
+        Request::Trace(reshard_wire::message::TraceQuery::Summaries),
         Request::ByHash(encode(&Request::Layout(layout.hash())).into()),
         Request::Answer(layout.hash()),
         Request::Status,

@@ -2,9 +2,11 @@
 
 mod diff;
 mod ls;
+mod perfetto;
 mod readers;
 mod show;
 mod status;
+mod trace;
 
 pub use diff::{DiffArgs, diff};
 pub use ls::{LsArgs, find_model, ls};
@@ -13,6 +15,7 @@ use reshard_wire::{Footprint, VersionInfo, percent};
 use serde_json::{Value, json};
 pub use show::{ShowArgs, show};
 pub use status::{StatusArgs, once_saved, status};
+pub use trace::{TraceArgs, trace};
 
 /// A version, as `ls` and `show` both describe it.
 fn version_json(version: &VersionInfo) -> Value {

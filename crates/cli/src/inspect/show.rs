@@ -3,14 +3,18 @@
 use reshard_base::Result;
 use reshard_client::{Info, Layout, Selector, TensorInfo};
 use reshard_hf::file_in;
-use reshard_wire::{ClusterStatus, HostReport, SyncReport};
+use reshard_wire::{ClusterStatus, HostReport, SyncReport, SyncTrace, seconds};
 use serde::Serialize;
 use serde_json::{
     Value, json,
     value::{RawValue, to_raw_value},
 };
 
-use super::{footprint_cells, version_json};
+use super::{
+    footprint_cells,
+    trace::{replicas_table, timeline_fields, timeline_json},
+    version_json,
+};
 use crate::{
     client::{Client, VersionArg},
     output,
@@ -18,7 +22,9 @@ use crate::{
 
 /// How many tensors the text lists without `--all`.
 const SHOWN_TENSORS: usize = 20;
-/// How many of the slowest hosts it lists.
+/// How many of the slowest replicas `--all` and `--json` list. `reshard trace` has the rest.
+const LISTED_REPLICAS: u32 = 128;
+/// How many of the slowest replicas and hosts the text lists.
 const SHOWN_HOSTS: usize = 5;
 /// How many of the model's last syncs it lists.
 const SHOWN_SYNCS: usize = 5;
@@ -30,7 +36,7 @@ pub struct ShowArgs {
     model: String,
     #[command(flatten)]
     version: VersionArg,
-    /// List every tensor, and more hosts and syncs, as --json does
+    /// List every tensor, and more replicas, hosts and syncs, as --json does
     #[arg(long)]
     all: bool,
     #[command(flatten)]
@@ -61,11 +67,13 @@ pub async fn show(args: ShowArgs) -> Result<()> {
     let (store, timeout) = (args.client.connect().await?, args.client.timeout());
     let selector = args.version.selector().unwrap_or(Selector::Latest);
     let info = store.info(&args.model, selector, timeout).await?;
-    let (status, sync, history) = tokio::try_join!(
+    let (status, sync, history, mut trace) = tokio::try_join!(
         store.status(timeout),
         store.sync_report(&info.version, timeout),
-        store.sync_history(&args.model, timeout)
+        store.sync_history(&args.model, timeout),
+        store.trace(&args.model, Some(info.version.number), LISTED_REPLICAS, timeout)
     )?;
+    let timeline = trace.syncs.pop();
     let holders = holders(&info, &status);
 
     let tensors = weights(&info.layout).map(|tensor| {
@@ -77,6 +85,8 @@ pub async fn show(args: ShowArgs) -> Result<()> {
     json["extents"] = json!(info.layout.extent_count());
     json["stores"] = json!(holders);
     json["sync"] = json!(sync.as_ref().map(|sync| sync_json(sync, &status)));
+    json["timeline"] = json!(timeline.as_ref().map(timeline_json));
+    json["deaths"] = json!(trace.deaths);
     json["history"] = history.iter().map(history_json).collect::<Value>();
     json["tensors"] = tensors.collect::<Value>();
     json["files"] = json!(files(&info.layout));
@@ -86,7 +96,8 @@ pub async fn show(args: ShowArgs) -> Result<()> {
     args.client.format.print(Shown { json, meta }, || {
         let [hosts, syncs, tensors] =
             if args.all { [usize::MAX; 3] } else { [SHOWN_HOSTS, SHOWN_SYNCS, SHOWN_TENSORS] };
-        let mut parts = vec![summary(&args.model, &info, sync.as_ref())];
+        let mut parts = vec![summary(&args.model, &info, sync.as_ref(), timeline.as_ref())];
+        parts.extend(timeline.and_then(|timeline| replicas_table(&timeline, hosts)));
         parts.extend(sync.filter(|sync| sync.host_count > 0).map(|sync| hosts_table(&sync, &status, hosts)));
         parts.extend((history.len() > 1).then(|| history_table(&history, syncs)));
         parts.extend([holders_table(&holders), tensors_table(&info, tensors)]);
@@ -121,7 +132,12 @@ fn holders(Info { layout, manifest, .. }: &Info, status: &ClusterStatus) -> Vec<
     holders
 }
 
-fn summary(model: &str, Info { version, layout, .. }: &Info, sync: Option<&SyncReport>) -> String {
+fn summary(
+    model: &str,
+    Info { version, layout, .. }: &Info,
+    sync: Option<&SyncReport>,
+    timeline: Option<&SyncTrace>,
+) -> String {
     let (tensors, ranks, extents) = (weights(layout).count(), layout.world_size(), layout.extent_count());
     let [changed, stored] = footprint_cells(version.footprint);
     let fields = [
@@ -159,12 +175,9 @@ fn summary(model: &str, Info { version, layout, .. }: &Info, sync: Option<&SyncR
             .chain(archive)
             .chain(publish)
             .chain(readers)
+            .chain(timeline.into_iter().flat_map(timeline_fields))
             .map(|(name, value)| [name.to_owned(), value]),
     )
-}
-
-fn seconds(ms: u64) -> String {
-    format!("{:.2} s", ms as f64 / 1000.0)
 }
 
 /// The report with each source named, in place of its key.

@@ -5,14 +5,18 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use reshard_base::{Result, timing::READER_LISTED_WITHIN};
 use reshard_session::Session;
-use reshard_wire::message::{ReaderReport, Subject};
+use reshard_wire::message::{Aim, ReaderReport, Subject};
 use tokio::{
     sync::{Notify, SetOnce},
     task::JoinHandle,
+    time::Instant,
 };
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use super::reports;
+use super::{
+    course::{Tracer, Updates},
+    reports,
+};
 use crate::Store;
 
 /// How long an exit waits for the leader to hear that a reader has closed. That covers most elections.
@@ -43,17 +47,25 @@ impl Default for ListingOptions {
 /// What the owner of a target and the task that reports on it share.
 #[derive(Default)]
 pub(super) struct Target {
-    /// Its version, and how many writes to it are under way.
-    state: Mutex<(Option<u64>, u32)>,
+    pub state: Mutex<State>,
     pub changed: Notify,
+    /// Set once its listing is dropped.
+    pub is_closed: SetOnce<()>,
     /// Set once the leader has heard of it.
     pub is_listed: SetOnce<()>,
 }
 
-impl Target {
+#[derive(Default)]
+pub(super) struct State {
+    version: Option<u64>,
+    /// How many writes to the target are under way.
+    writes: u32,
+    pub updates: Updates,
+}
+
+impl State {
     pub fn version(&self) -> Option<u64> {
-        let (version, writes) = *self.state.lock();
-        version.filter(|_| writes == 0)
+        self.version.filter(|_| self.writes == 0)
     }
 }
 
@@ -74,7 +86,7 @@ pub struct Listing {
 impl Drop for Listing {
     fn drop(&mut self) {
         let (Some(task), session) = (self.task.take(), self.session.clone()) else { return };
-        task.abort();
+        _ = self.target.is_closed.set(());
         self.session.spawn_goodbye(async move {
             _ = task.await;
             _ = tokio::time::timeout(GOODBYE_WITHIN, session.readers_reported()).await;
@@ -96,14 +108,30 @@ impl Listing {
 
     /// Says which version all of the target holds, or that it holds none.
     pub fn set(&self, version: Option<u64>) {
-        self.target.state.lock().0 = version;
+        let mut state = self.target.state.lock();
+        match (state.writes, version) {
+            (0, Some(_)) => state.updates.end_write(version),
+            (0, None) if state.version.is_some() => state.updates.write_began = Some(Instant::now()),
+            _ => {}
+        }
+        state.version = version;
+        drop(state);
         self.target.changed.notify_one();
+    }
+
+    /// Takes the points of an update that the listing can't see. It sees the pause, which is a write or a time with no version.
+    pub fn tracer(&self) -> Tracer {
+        Tracer(Arc::downgrade(&self.target))
     }
 
     /// Lists the target as holding no version until the result is dropped.
     pub fn begin_write(&self) -> BeingWritten {
         // Nobody is woken, which would cost the reader's pause: a roll call finds the write if that matters.
-        self.target.state.lock().1 += 1;
+        let mut state = self.target.state.lock();
+        if state.writes == 0 {
+            state.updates.write_began = Some(Instant::now());
+        }
+        state.writes += 1;
         BeingWritten(self.target.clone())
     }
 }
@@ -114,13 +142,18 @@ pub struct BeingWritten(Arc<Target>);
 impl BeingWritten {
     /// Says which version the target holds once this is dropped. The default is the one that it had.
     pub fn leaves(&self, version: Option<u64>) {
-        self.0.state.lock().0 = version;
+        self.0.state.lock().version = version;
     }
 }
 
 impl Drop for BeingWritten {
     fn drop(&mut self) {
-        self.0.state.lock().1 -= 1;
+        let mut state = self.0.state.lock();
+        state.writes -= 1;
+        if let (0, version) = (state.writes, state.version) {
+            state.updates.end_write(version);
+        }
+        drop(state);
         self.0.changed.notify_one();
     }
 }
@@ -133,6 +166,25 @@ impl Store {
 
     /// Lists a reader that holds no version yet. If the leader doesn't answer within a second, that goes on in the background.
     pub async fn listing(&self, model: &str, options: ListingOptions, timeout: Duration) -> Result<Listing> {
+        let listing = self.list(model, options, None, READER_LISTED_WITHIN.min(timeout / 2))?;
+        _ = tokio::time::timeout(timeout.min(READER_LISTED_WITHIN), listing.target.is_listed.wait()).await;
+        Ok(listing)
+    }
+
+    /// A follower's line in the model's timeline. It is not among the readers, where the engine's ranks are.
+    #[doc(hidden)]
+    pub fn follower_listing(&self, model: &str, name: String, aim: Aim) -> Result<Listing> {
+        let options = ListingOptions { name: Some(name), ..Default::default() };
+        self.list(model, options, Some(aim), READER_LISTED_WITHIN)
+    }
+
+    fn list(
+        &self,
+        model: &str,
+        options: ListingOptions,
+        follower: Option<Aim>,
+        head_start: Duration,
+    ) -> Result<Listing> {
         let environment = &self.session().environment;
         let name = options.name.unwrap_or_else(|| self.default_reader_name());
         let report = ReaderReport {
@@ -144,16 +196,14 @@ impl Store {
             ranks: options.ranks,
             group: options.group,
             is_followed: options.is_followed,
+            follower,
             ..ReaderReport::default()
         };
         report.check()?;
         // The leader would refuse it, and the reports of this process's other readers with it.
         Subject::Model(model.to_owned()).check_alone(self.url().scope())?;
         let target = Arc::<Target>::default();
-        let head_start = READER_LISTED_WITHIN.min(timeout / 2);
         let task = Some(environment.spawn(reports::run(self.clone(), report, target.clone(), head_start)));
-        let listing = Listing { name, target, session: self.session().clone(), task, _delays_close: None };
-        _ = tokio::time::timeout(timeout.min(READER_LISTED_WITHIN), listing.target.is_listed.wait()).await;
-        Ok(listing)
+        Ok(Listing { name, target, session: self.session().clone(), task, _delays_close: None })
     }
 }

@@ -1,17 +1,19 @@
 //! Who has which version: listing this process's readers, and asking about everyone's.
 
+mod course;
 mod following;
 mod listing;
 mod reports;
 
 use std::{collections::BTreeSet, fmt, time::Duration};
 
+pub use course::{Point, Tracer};
 pub use listing::{BeingWritten, Listing, ListingOptions};
 use reshard_base::{Error, Result, timing::ROLL_CALL_LASTS};
 use reshard_session::{expect, unexpected_answer};
 use reshard_wire::{
-    Among, Fleet, ReaderState, ReaderStatus,
-    message::{CatalogRequest, CatalogResponse, Shortfall},
+    Among, Fleet, ModelTrace, ReaderState, ReaderStatus,
+    message::{CatalogRequest, CatalogResponse, Shortfall, TraceQuery},
 };
 use tokio::time::Instant;
 
@@ -59,6 +61,20 @@ impl Store {
     pub async fn readers(&self, model: &str, timeout: Duration) -> Result<Fleet> {
         let response = self.ask(CatalogRequest::Readers { model: model.to_owned() }, timeout).await?;
         expect!(response, CatalogResponse::Fleets(fleets) => fleets)?.pop().ok_or_else(unexpected_answer)
+    }
+
+    /// How a version has come to the model's replicas, with up to so many of the slowest. The default is the newest. It
+    /// may have been deleted, if it is among the model's last few.
+    pub async fn trace(
+        &self,
+        model: &str,
+        version: Option<u64>,
+        replicas: u32,
+        timeout: Duration,
+    ) -> Result<ModelTrace> {
+        let query = TraceQuery::Model { model: model.to_owned(), version, replicas, history: false };
+        let response = self.ask(CatalogRequest::Trace(query), timeout).await?;
+        expect!(response, CatalogResponse::Traces(traces) => traces)?.pop().ok_or_else(unexpected_answer)
     }
 
     /// Waits until enough readers have confirmed, during this call, that they hold exactly `version`, and gives their names

@@ -9,11 +9,17 @@ use reshard_base::{
 };
 use reshard_net::{Connection, Lane};
 use reshard_session::{Session, expect};
-use reshard_wire::message::{LocalRequest, LocalResponse, ReaderReport, Request, Roll};
+use reshard_wire::{
+    Absence,
+    message::{LocalRequest, LocalResponse, ReaderReport, Request, Roll},
+};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::listing::Target;
 use crate::Store;
+
+/// How long a reader that closes waits for its node to take its last report. Without that it is listed as dead.
+const LAST_REPORT_WITHIN: Duration = Duration::from_millis(500);
 
 struct Reports {
     session: Arc<Session>,
@@ -25,9 +31,11 @@ struct Reports {
     direct_edit: u64,
     /// If the node hasn't had the reader listed by then, this process reports too.
     due: Instant,
+    /// The edits of the target's updates that `last` has.
+    traced: u64,
 }
 
-/// Reports until it is dropped. A node that isn't known to be silent gets `head_start` to have the reader listed.
+/// Reports until the target is closed. A node that isn't known to be silent gets `head_start` to have the reader listed.
 pub(super) async fn run(store: Store, first: ReaderReport, target: Arc<Target>, head_start: Duration) {
     let head_start = if store.node().is_some_and(|it| it.is_silent()) { Duration::ZERO } else { head_start };
     let mut reports = Reports {
@@ -37,38 +45,71 @@ pub(super) async fn run(store: Store, first: ReaderReport, target: Arc<Target>, 
         direct: None,
         direct_edit: 0,
         due: Instant::now() + head_start,
+        traced: 0,
     };
-    let Some(node) = store.node() else { return reports.directly_until(std::future::pending()).await };
-    let (endpoint, model) = (&store.session().endpoint, reports.last.model.clone());
-    let connect = || endpoint.connect(&node.address, Lane::Data, NODE_PATIENCE);
-    let mut connected = reports.unlisted_until(connect()).await;
-    loop {
-        if let Ok(connection) = connected.and_then(|connection| connection.trusted_with(Some(&model))) {
-            let Err(error) = reports.through_node(connection).await;
-            tracing::debug!(%error, "a reader reports without its node");
-        }
-        let reconnect = async {
-            sleep(READER_REPORTS_EVERY).await;
-            connect().await
-        };
-        connected = reports.directly_until(reconnect).await;
+    let (target, mut to_node) = (reports.target.clone(), None);
+    tokio::select! {
+        biased;
+        _ = target.is_closed.wait() => {}
+        never = reports.keep_reporting(&store, &mut to_node) => match never {},
     }
+    reports.close(to_node).await;
 }
 
 impl Reports {
+    /// `to_node` has the connection to the node while there is one.
+    async fn keep_reporting(&mut self, store: &Store, to_node: &mut Option<Connection>) -> Infallible {
+        let Some(node) = store.node() else { return self.directly_until(std::future::pending()).await };
+        let (endpoint, model) = (&store.session().endpoint, self.last.model.clone());
+        let connect = || endpoint.connect(&node.address, Lane::Data, NODE_PATIENCE);
+        let mut connected = self.unlisted_until(connect()).await;
+        loop {
+            if let Ok(connection) = connected.and_then(|connection| connection.trusted_with(Some(&model))) {
+                let Err(error) = self.through_node(to_node.insert(connection)).await;
+                *to_node = None;
+                tracing::debug!(%error, "a reader reports without its node");
+            }
+            let reconnect = async {
+                sleep(READER_REPORTS_EVERY).await;
+                connect().await
+            };
+            connected = self.directly_until(reconnect).await;
+        }
+    }
+
+    /// Tells the leader how the last update went, and that this is no death.
+    async fn close(&mut self, to_node: Option<Connection>) {
+        let mut last = self.refresh(self.last.roll, true);
+        last.course.end = Some(Absence::Closed);
+        if self.direct.take().is_some() {
+            return self.session.end_reader(last);
+        }
+        let Some(mut connection) = to_node else { return };
+        // A node that found the connection closed as it answered an earlier report would never read this one.
+        let tell = async {
+            connection.send(&LocalRequest::Report(last).envelope()).await?;
+            while let LocalResponse::Heard { .. } = connection.recv::<Result<_>>().await?? {}
+            Result::<()>::Ok(())
+        };
+        _ = timeout(LAST_REPORT_WITHIN, tell).await;
+    }
+
     /// Looks at the target. It must be called after `roll` was heard, since the leader relies on that order.
     fn refresh(&mut self, roll: Roll, has_changed_ways: bool) -> ReaderReport {
-        let version = self.target.version();
-        if has_changed_ways || (version, roll) != (self.last.version, self.last.roll) {
-            (self.last.sequence, self.last.version, self.last.roll) = (self.last.sequence + 1, version, roll);
+        let state = self.target.state.lock();
+        let (now, last) = ((state.version(), roll, state.updates.edits), &mut self.last);
+        if has_changed_ways || now != (last.version, last.roll, self.traced) {
+            (last.sequence, (last.version, last.roll, self.traced)) = (last.sequence + 1, now);
         }
+        last.course = state.updates.course();
+        drop(state);
         self.last.clone()
     }
 
     /// Returns only when the node has hung up or refused. It never gives up on a silent node: one that woke up would
     /// take the end of the connection for the reader's.
-    async fn through_node(&mut self, mut connection: Connection) -> Result<Infallible> {
-        let mut roll = self.introduce(&mut connection).await?;
+    async fn through_node(&mut self, connection: &mut Connection) -> Result<Infallible> {
+        let mut roll = self.introduce(connection).await?;
         let mut has_changed_ways = self.direct.is_some();
         loop {
             connection.send(&LocalRequest::Report(self.refresh(roll, has_changed_ways)).envelope()).await?;
@@ -81,7 +122,7 @@ impl Reports {
             while roll == self.last.roll {
                 tokio::select! {
                     biased;
-                    () = connection.has_news() => (roll, _) = self.hear(&mut connection).await?,
+                    () = connection.has_news() => (roll, _) = self.hear(connection).await?,
                     () = self.target.changed.notified() => break,
                     () = &mut period => break,
                 }
@@ -147,6 +188,7 @@ impl Reports {
                 output = &mut end => return output,
                 () = self.target.changed.notified() => {}
                 _ = news.changed() => {}
+                () = sleep(READER_REPORTS_EVERY) => {}
             }
         }
     }

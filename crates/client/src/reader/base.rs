@@ -22,7 +22,7 @@ use super::{
     supply::Supply,
     whole::{Missing, Whole},
 };
-use crate::{BeingWritten, Listing, memory::ViewMemory, turns::Turns};
+use crate::{BeingWritten, Listing, Tracer, memory::ViewMemory, turns::Turns};
 
 /// A reader whose arrays are overwritten again within this many versions gets a mirror.
 const OVERWRITES_REMEMBERED_FOR: u32 = 8;
@@ -85,6 +85,7 @@ pub(super) struct Notes {
     /// The version that was applied last.
     pub version: Option<u64>,
     pub listing: Weak<Listing>,
+    pub tracer: Tracer,
     /// Whether the caller has said that it gives other arrays each time.
     pub wants_mirror: bool,
     /// Whether the caller has said that its arrays are weights which an engine computes with.
@@ -124,6 +125,10 @@ impl Standing {
             was_overwritten_lately: notes.overwrite_counts_for > 0,
             has_misassumed: notes.misassumed.is_some(),
         }
+    }
+
+    pub fn tracer(&self) -> Tracer {
+        self.notes().tracer.clone()
     }
 
     /// Has the reader listed with no version until the result is dropped.

@@ -15,7 +15,7 @@ use super::{
     stage::Stage,
     supply::{Request, Supply},
 };
-use crate::{Held, moving_on::MovingOn};
+use crate::{Held, Point, moving_on::MovingOn};
 
 /// A reader that casts is warned if more than this share of a version has changed.
 const MOSTLY_CHANGED: f64 = 0.5;
@@ -54,9 +54,13 @@ impl Jobs {
 
     async fn stage(&self, order: Order, on_held: &(dyn Fn(u64) + Sync)) -> Report<Arc<Stage>> {
         let (held, mut news) = watch::channel(None);
+        let tracer = self.standing.tracer();
         let pass_on = async {
             while news.changed().await.is_ok() {
-                news.borrow_and_update().inspect(|number| on_held(*number));
+                news.borrow_and_update().inspect(|number| {
+                    tracer.pass(*number, Point::Asked);
+                    on_held(*number)
+                });
             }
         };
         let brought = tokio::select! {
@@ -66,10 +70,18 @@ impl Jobs {
         };
         let (hold, supply) = match brought {
             Ok(brought) => brought,
-            Err(error) => return Report::Failed(error, *held.borrow()),
+            Err(error) => {
+                held.borrow().inspect(|number| {
+                    tracer.pass(*number, Point::Asked);
+                    tracer.remark(*number, &error.message)
+                });
+                return Report::Failed(error, *held.borrow());
+            }
         };
         let stage = self.take_in(hold, supply, order.selector).await;
         stage.meter.add_staging(order.spent);
+        tracer.passed(stage.hold.version.number, Point::Asked, stage.hold.since.elapsed());
+        stage.meter.trace_to(tracer);
         let (version, keeper) = (stage.hold.version.clone().into(), &stage.hold.keeper);
         let (tenure, is_shared, loan) = (keeper.tenure(), keeper.is_shared(), stage.loan());
         Report::Staged(Work { stage, version, tenure, is_shared, loan, dating: None })

@@ -1,12 +1,16 @@
 //! What a read has cost, and why.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use reshard_wire::{Relapse, message::Patch};
 use tokio::time::Instant;
 
 use super::{hold::Hold, supply::Supply};
+use crate::{Point, Tracer};
 
 /// A piece of up to this many bytes is about as short as any patch, so it isn't worth a reason.
 const TINY_PIECE_BYTES: u64 = 256;
@@ -29,7 +33,7 @@ pub struct LastRead {
 }
 
 /// Adds up the cost of one staged version.
-pub(super) struct Meter(Mutex<LastRead>);
+pub(super) struct Meter(Mutex<LastRead>, OnceLock<Tracer>);
 
 /// Counts as a pause until it is dropped.
 pub(super) struct Pause(Arc<Meter>, Instant);
@@ -39,22 +43,40 @@ impl Meter {
         let ((received_bytes, reason), stage) = (cost_of(hold, supply), hold.since.elapsed());
         let read =
             LastRead { version: hold.version.number, received_bytes, stage, pause: Duration::ZERO, reason };
-        Arc::new(Self(Mutex::new(read)))
+        Arc::new(Self(Mutex::new(read), OnceLock::new()))
     }
 
     /// For a version that has just gone straight into the arrays. All of that counts as a pause.
     pub fn of_load(hold: &Hold) -> Arc<Self> {
-        Arc::new(Self(Mutex::new(LastRead {
-            version: hold.version.number,
-            received_bytes: hold.bound.own_plan().bytes(),
-            stage: Duration::ZERO,
-            pause: hold.since.elapsed(),
-            reason: Some("it has no earlier version to patch".into()),
-        })))
+        Arc::new(Self(
+            Mutex::new(LastRead {
+                version: hold.version.number,
+                received_bytes: hold.bound.own_plan().bytes(),
+                stage: Duration::ZERO,
+                pause: hold.since.elapsed(),
+                reason: Some("it has no earlier version to patch".into()),
+            }),
+            OnceLock::new(),
+        ))
     }
 
     pub fn read(&self) -> LastRead {
         self.0.lock().clone()
+    }
+
+    /// Tells the timeline that the version is staged, and from now on what it costs.
+    pub fn trace_to(&self, tracer: Tracer) {
+        self.1.get_or_init(|| tracer).pass(self.read().version, Point::Staged);
+        self.trace_cost();
+    }
+
+    fn trace_cost(&self) {
+        let (Some(tracer), LastRead { version, received_bytes, reason, .. }) = (self.1.get(), self.read())
+        else {
+            return;
+        };
+        tracer.count(version, received_bytes, 0);
+        reason.inspect(|reason| tracer.remark(version, &format!("whole: {reason}")));
     }
 
     /// Counts the time of an earlier attempt, whose bytes the node had kept.
@@ -69,9 +91,11 @@ impl Meter {
     }
 
     pub fn add(&self, bytes: u64, why_whole: Option<Relapse>) {
-        let read = &mut *self.0.lock();
+        let mut read = self.0.lock();
         read.received_bytes += bytes;
         read.reason = why_whole.map(|why| why.reason().to_owned()).or(read.reason.take());
+        drop(read);
+        self.trace_cost();
     }
 
     pub fn pause(self: &Arc<Self>) -> Pause {

@@ -22,7 +22,10 @@ use super::{
     whole::WINDOW_BYTES,
     write::CONTRADICTORY,
 };
-use crate::memory::{ViewMemory, Window};
+use crate::{
+    Point,
+    memory::{ViewMemory, Window},
+};
 
 /// So many batches are on their way while one is written.
 const BATCHES_AHEAD: usize = 3;
@@ -76,7 +79,9 @@ async fn fill(
     }));
     let mut pulls = stream::iter(pulls).buffer_unordered(BATCHES_AHEAD);
     let (mut sums, mut packed) = (vec![Sum::default(); plan.extents().len()], Vec::new());
-    let _listed = standing.begin_write();
+    let (_listed, tracer) = (standing.begin_write(), standing.tracer());
+    tracer.pass(hold.version.number, Point::Paused);
+    tracer.count(hold.version.number, bound.own_plan().bytes(), 0);
     while let Some((batch, pulled)) = pulls.next().await.transpose()? {
         on_write();
         let _turn = standing.turns.to_write(arrays);

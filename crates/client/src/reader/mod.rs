@@ -98,9 +98,15 @@ impl Reader {
     }
 
     pub(crate) fn listed_by(self, listing: Option<Listing>) -> Self {
+        listing.iter().for_each(|listing| self.trace_to(listing));
         let listing = listing.map(Arc::new);
         self.jobs.standing.notes().listing = listing.as_ref().map(Arc::downgrade).unwrap_or_default();
         Self { listing, ..self }
+    }
+
+    /// Has its stagings appear in the timeline of a listing that was made by hand.
+    pub fn trace_to(&self, listing: &Listing) {
+        self.jobs.standing.notes().tracer = listing.tracer();
     }
 
     /// The name that it is listed under.

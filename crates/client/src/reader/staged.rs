@@ -28,7 +28,10 @@ use super::{
     task::Mailbox,
     write::Checked,
 };
-use crate::memory::{Pieces, ViewMemory};
+use crate::{
+    Point,
+    memory::{Pieces, ViewMemory},
+};
 
 /// The least time that a blocking call gets for pulling. A `stage` that polls for a version has a far shorter one.
 const MIN_PULL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -273,7 +276,12 @@ impl Staged {
     fn goal<'a>(&self, part: Option<&'a [Shard]>, destinations: &'a dyn ViewMemory) -> Result<Goal<'a>> {
         match part {
             Some(part) => Goal::part(&self.stage().hold.bound, part),
-            None => Ok(Goal::Arrays(destinations, self.standing().sharing_of(destinations))),
+            None => {
+                if !self.standing().notes().is_live {
+                    self.standing().tracer().pass(self.version().number, Point::Paused);
+                }
+                Ok(Goal::Arrays(destinations, self.standing().sharing_of(destinations)))
+            }
         }
     }
 

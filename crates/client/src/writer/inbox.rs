@@ -9,10 +9,10 @@ use parking_lot::Mutex;
 use reshard_base::Hash;
 use reshard_plan::ReplicaSums;
 use reshard_session::Session;
-use reshard_wire::PublishOptions;
+use reshard_wire::{PublishOptions, RankTimes};
 use tokio::{
     sync::{mpsc, oneshot, watch},
-    time::timeout,
+    time::{Instant, timeout},
 };
 
 use super::{
@@ -34,9 +34,22 @@ pub(super) struct Job {
     /// Its step, unless it has none or that is only a label.
     pub given: Option<Given>,
     /// They come last, once nothing can fail in the caller's thread any more.
-    pub replicas: oneshot::Receiver<ReplicaSums>,
+    pub replicas: oneshot::Receiver<Copied>,
     pub unbegun: Unbegun,
     pub fate: Arc<Fate>,
+}
+
+/// What the caller's thread knows once it has copied its arrays.
+pub(super) struct Copied {
+    pub replicas: ReplicaSums,
+    /// All but the time of the stores.
+    pub times: RankTimes,
+    pub at: Instant,
+}
+
+/// A duration in [`RankTimes`].
+pub(super) fn ms(took: Duration) -> u32 {
+    took.as_millis().try_into().unwrap_or(u32::MAX)
 }
 
 /// Gives a job its outcome if it is dropped before the session has begun it. Such a job can't commit.

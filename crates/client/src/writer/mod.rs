@@ -35,7 +35,7 @@ use commit::Launch;
 use fate::Outcome;
 use fill::Fill;
 use futures::future::OptionFuture;
-use inbox::{Job, Unbegun, Vacancy};
+use inbox::{Copied, Job, Unbegun, Vacancy, ms};
 pub use memory::{
     Compared, Inlet, RankLayout, WholeBytes, WriterMemory,
     device::{Comparer, DeviceSnapshot, DeviceSource},
@@ -47,7 +47,7 @@ use rank::Rank;
 use reshard_base::{Error, Hash, Result, encode};
 use reshard_plan::{Declaration, Shard};
 use reshard_wire::{
-    PublishOptions,
+    PublishOptions, RankTimes,
     launch::{ClaimId, LaunchId},
     limits::check_name,
 };
@@ -113,6 +113,8 @@ pub struct Writer<Memory = HostMemory> {
     has_launch: bool,
     /// Whether the next publish's step is only a label: see [`Self::vouch`].
     vouched: bool,
+    /// What the caller has spent on the next publish.
+    spent: RankTimes,
 }
 
 impl<Memory: WriterMemory> Writer<Memory> {
@@ -165,7 +167,17 @@ impl<Memory: WriterMemory> Writer<Memory> {
         let habits = Habits { deltas: store.session().delta, screens: false };
         let snapshot = Snapshot::new(memory, rank.layout.extents_of(rank.rank), habits, start_fill);
         let has_launch = options.launch.is_some();
-        Ok(Self { launch, rank, jobs: Some(jobs), session, snapshot, last: None, has_launch, vouched: false })
+        Ok(Self {
+            launch,
+            rank,
+            jobs: Some(jobs),
+            session,
+            snapshot,
+            last: None,
+            has_launch,
+            vouched: false,
+            spent: RankTimes::default(),
+        })
     }
 
     /// From now on, a publish fails if it has a NaN, or if a finite weight has become infinite. The error has the code
@@ -183,6 +195,12 @@ impl<Memory: WriterMemory> Writer<Memory> {
     #[doc(hidden)]
     pub fn vouch(&mut self) {
         self.vouched = true;
+    }
+
+    /// Tells the timeline how long an adapter has prepared the next publish, and then waited for [`Self::ready`].
+    #[doc(hidden)]
+    pub fn note_spent(&mut self, preparing: Duration, waiting: Duration) {
+        (self.spent.prepare_ms, self.spent.wait_ms) = (ms(preparing), ms(waiting));
     }
 
     /// Waits for the previous commit, copies what has changed in the arrays, and returns.
@@ -203,7 +221,9 @@ impl<Memory: WriterMemory> Writer<Memory> {
         let given = given.inspect_err(|error| self.rank.fail(error))?;
         let jobs = jobs.ok_or_else(|| self.rank.ended())?;
         let commit = async {
+            let began = Instant::now();
             self.check_and_wait(arrays, &options, timeout).await?;
+            self.spent.wait_ms = self.spent.wait_ms.saturating_add(ms(began.elapsed()));
             self.send(&jobs, (number, given), arrays, options, timeout).await
         };
         let commit = commit.await.inspect_err(|error| self.rank.fail(error))?;
@@ -288,6 +308,7 @@ impl<Memory: WriterMemory> Writer<Memory> {
         options: PublishOptions,
         timeout: Duration,
     ) -> Result<Commit> {
+        let (began, spent) = (Instant::now(), std::mem::take(&mut self.spent));
         let (ready, extents) = mpsc::unbounded_channel();
         let (finished, replicas) = oneshot::channel();
         let (outcome, receiver) = watch::channel(None);
@@ -301,7 +322,9 @@ impl<Memory: WriterMemory> Writer<Memory> {
         if !ready.is_closed() {
             updated = updated.and_then(|sums| self.snapshot.ensure_judged().map(|()| sums));
         }
-        _ = finished.send(updated.inspect_err(|error| self.rank.fail(error))?);
+        let times = RankTimes { copy_ms: ms(began.elapsed()), ..spent };
+        let replicas = updated.inspect_err(|error| self.rank.fail(error))?;
+        _ = finished.send(Copied { replicas, times, at: Instant::now() });
         self.rank.last_writer.note_publish(&fate);
         Ok(Commit { launch: self.launch.clone(), given, fate })
     }

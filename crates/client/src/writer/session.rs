@@ -4,10 +4,9 @@
 use std::{sync::Arc, time::Duration};
 
 use reshard_base::{Error, ErrorKind, Result};
-use reshard_plan::ReplicaSums;
 use reshard_session::expect;
 use reshard_wire::{
-    Durability, Placed, PublishId, PublishOptions,
+    Durability, Placed, PublishId, PublishOptions, RankTimes,
     message::{CatalogRequest, CatalogResponse, Closing, Trail},
 };
 use tokio::{
@@ -17,7 +16,7 @@ use tokio::{
 
 use super::{
     fate::Outcome,
-    inbox::{Inbox, Job},
+    inbox::{Copied, Inbox, Job, ms},
     rank::Rank,
     saves::Save,
     steps::Given,
@@ -128,13 +127,14 @@ async fn commit(
     rank: &Rank,
     upload: &mut Upload,
     options: PublishOptions,
-    replicas: oneshot::Receiver<ReplicaSums>,
+    replicas: oneshot::Receiver<Copied>,
 ) -> Result<Arc<Save>> {
     let first_round = async {
         store_all(rank, upload).await?;
         replicas.await.map_err(|_| rank.ended())
     };
-    let replicas = first_round.await.inspect_err(|error| rank.fail(error))?;
+    let Copied { replicas, times, at } = first_round.await.inspect_err(|error| rank.fail(error))?;
+    let times = RankTimes { store_ms: ms(at.elapsed()), ..times };
     // A rank without replicas has nothing to be asked for later.
     let mut replica_sums = replicas.boxes.is_empty().then(Vec::new);
     let awaited_publishes = rank.saves.take_awaited();
@@ -152,6 +152,7 @@ async fn commit(
                 footprint: upload.footprint(),
                 stand_ins_rest_on: upload.stand_ins_rest_on(),
                 awaited_publishes,
+                times,
             };
             let response = rank.send_receipt(upload.publish(), extents, Some(closing)).await?;
             if let CatalogResponse::Committed { version, durability, is_unchanged, trail } = response {

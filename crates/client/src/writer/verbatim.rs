@@ -19,7 +19,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use super::{
     Commit, Pages, WholeBytes, WriterOptions,
     commit::Launch,
-    inbox::{Job, Unbegun},
+    inbox::{Copied, Job, Unbegun},
     packed::{Difference, Packed},
     rank::Rank,
     seat::{Place, Seat},
@@ -69,7 +69,7 @@ impl Feed {
         place: WriterOptions,
         layout: &Layout,
         options: PublishOptions,
-        replicas: oneshot::Receiver<ReplicaSums>,
+        replicas: oneshot::Receiver<Copied>,
     ) -> Result<Self> {
         let own = Place::new(store.session(), model, place.rank, place.world_size);
         let seat = Seat::new(store.session(), own, place.launch.expect("the caller has drawn one"));
@@ -160,10 +160,12 @@ impl Store {
         // The end of the group reaches every rank.
         let commit = &feeds[0].commit;
         let saving = async {
+            let began = tokio::time::Instant::now();
             let passed = extents.try_for_each_concurrent(STORED_AT_ONCE, pass).await;
             passed.inspect_err(|error| feeds.iter().for_each(|feed| feed.rank.fail(error)))?;
             // Any replicas were compared when the version was first published.
-            finished.into_iter().for_each(|rank| _ = rank.send(ReplicaSums::default()));
+            let copied = || Copied { replicas: ReplicaSums::default(), times: Default::default(), at: began };
+            finished.into_iter().for_each(|rank| _ = rank.send(copied()));
             commit.wait(timeout).await
         };
         Ok(try_join(saving, commit.wait(FOREVER)).await?.0)

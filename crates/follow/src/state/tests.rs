@@ -10,7 +10,16 @@ fn history(listed: &[u64]) -> History {
 
 fn sighting(version: u64) -> Sighting {
     let (version, age_ms) = (Some(version), Some(0));
-    Sighting { version, time_ms: version, age_ms, silent_ms: 0, is_hung: false, stale: None, clock_ms: 500 }
+    Sighting {
+        version,
+        time_ms: version,
+        age_ms,
+        silent_ms: 0,
+        is_hung: false,
+        stale: None,
+        clock_ms: 500,
+        first_tokens: vec![],
+    }
 }
 
 /// A replica that has version 2.

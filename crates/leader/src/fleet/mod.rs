@@ -3,7 +3,9 @@
 //! Any report may be out of date by the time that it arrives. So reports only tell when a question is worth putting:
 //! before the leader answers, it *calls the roll*, and counts only the readers that have spoken since.
 
+mod history;
 mod register;
+mod replicas;
 mod tally;
 mod view;
 
@@ -13,6 +15,7 @@ use std::{
 };
 
 use register::Register;
+pub(super) use replicas::{Commit, Replicas};
 use reshard_base::{
     Error, Result, Scope,
     timing::{PATIENCE, ROLL_CALL_LASTS},
@@ -23,7 +26,7 @@ use view::Listed;
 use super::{Call, Pending, Step, holds::Holds};
 use crate::Action;
 use reshard_wire::{
-    Among, Time,
+    Among, Fleet, Time,
     limits::{MAX_VERSION, check_name},
     message::{CatalogRequest, CatalogResponse, Repeated, Shortfall},
 };
@@ -75,7 +78,7 @@ impl Fleets {
         match request {
             CatalogRequest::Report(report) => {
                 self.has_news = true;
-                let response = self.register.report(step.now, holds, report);
+                let response = self.register.report(step, holds, report);
                 step.reply(call, response);
             }
             CatalogRequest::AwaitRoll { reporter, heard } => {
@@ -112,13 +115,29 @@ impl Fleets {
         {
             models.entry(name).or_default();
         }
-        let summarize = |(name, listed): (&str, Vec<Listed>)| {
-            let mut fleet = view::describe(step, name, listed.into_iter());
-            fleet.readers.sort_by_key(|reader| (reader.state, reader.version));
-            fleet.readers.truncate(MAX_NAMED);
-            fleet
-        };
-        CatalogResponse::Fleets(models.into_iter().map(summarize).collect())
+        let fleets = models.into_iter().map(|(name, listed)| summarize(step, name, listed, MAX_NAMED));
+        CatalogResponse::Fleets(fleets.collect())
+    }
+
+    /// One model's summary, with up to so many readers.
+    pub fn furthest_behind(&self, step: &Step, model: &str, named: usize) -> Fleet {
+        let mut models = view::by_model(self.register.members(step.now), |name| name == model);
+        summarize(step, model, models.remove(model).unwrap_or_default(), named)
+    }
+
+    /// The open and the ended replicas of each model that is `wanted` and has any.
+    pub fn replicas<'a>(
+        &'a self,
+        step: &Step<'a>,
+        wanted: impl Fn(&str) -> bool,
+    ) -> BTreeMap<&'a str, Replicas<'a>> {
+        let mut models = BTreeMap::<&str, Vec<_>>::new();
+        for line in self.register.lines(step.now).filter(|line| wanted(&line.report.model)) {
+            models.entry(&line.report.model).or_default().push(line);
+        }
+        let replicas =
+            |(name, lines)| (name, Replicas::new(lines, step.catalog.models.get(name), step.unix_ms));
+        models.into_iter().map(replicas).collect()
     }
 
     /// Questions are answered here and not as reports come, so that a crowd of either costs one pass for each tick.
@@ -161,6 +180,14 @@ impl Fleets {
             self.register.call_roll(step, &to_call);
         }
     }
+}
+
+/// Names the readers that need attention most.
+fn summarize(step: &Step, model: &str, listed: Vec<Listed>, named: usize) -> Fleet {
+    let mut fleet = view::describe(step, model, listed.into_iter());
+    fleet.readers.sort_by_key(|reader| (reader.state, reader.version));
+    fleet.readers.truncate(named);
+    fleet
 }
 
 fn confirm_lead(

@@ -10,10 +10,14 @@ use reshard_base::{
     timing::{READER_FORGOTTEN_AFTER, READER_SILENT_AFTER},
 };
 
+use super::{
+    history::{Ended, History},
+    replicas::Line,
+};
 use crate::{Call, Step, holds::Holds};
 use reshard_base::{metered::Metered, multimap::MultiMap};
 use reshard_wire::{
-    Time,
+    Absence, Time,
     limits::MAX_READERS,
     message::{CatalogResponse, ReaderReport, Report, Roll},
 };
@@ -35,6 +39,8 @@ struct Entry {
     report: ReaderReport,
     /// When its node's last report of it came. That says nothing of the reader once the node calls it silent.
     reported: Time,
+    /// It is apart from the entries, which are scanned four times a second.
+    history: Box<History>,
 }
 
 impl Entry {
@@ -60,19 +66,22 @@ pub(super) struct Register {
     /// The entries of each reporter, and the reporters of each lifeline.
     by_reporter: MultiMap<u64, u64>,
     by_lifeline: MultiMap<u64, u64>,
+    ended: Ended,
 }
 
 impl Register {
     pub fn new(term: u64) -> Self {
-        let (entries, reporters, by_reporter, by_lifeline) = Default::default();
-        Self { roll: Roll { term, number: 0 }, entries, reporters, by_reporter, by_lifeline }
+        let (entries, reporters, by_reporter, by_lifeline, ended) = Default::default();
+        Self { roll: Roll { term, number: 0 }, entries, reporters, by_reporter, by_lifeline, ended }
     }
 
-    pub fn report(&mut self, now: Time, holds: &Holds, report: Report) -> Result<CatalogResponse> {
-        report.changed.iter().try_for_each(ReaderReport::check)?;
+    pub fn report(&mut self, step: &Step, holds: &Holds, mut report: Report) -> Result<CatalogResponse> {
+        report.changed.iter().chain(&report.ended).try_for_each(ReaderReport::check)?;
         let last = self.reporters.get(&report.reporter).and_then(|reporter| reporter.sequence);
         let has_all = report.follows.is_none_or(|term| term == self.roll.term && last.is_some());
         let lifeline = report.lifeline.filter(|name| holds.has_lifeline(*name));
+        // They aren't sent again, even if the rest must be.
+        std::mem::take(&mut report.ended).into_iter().for_each(|last| self.note_end(step, last));
         // A copy that the network has delayed may come after later reports.
         if has_all && last < Some(report.sequence) {
             let opened = report.changed.iter().filter(|it| !self.entries.contains_key(&it.id)).count();
@@ -80,14 +89,14 @@ impl Register {
                 return Err(Error::full(format!("a cluster lists at most {MAX_READERS} open readers")));
             }
             let reporter = self.reporters.entry(report.reporter).or_default();
-            (reporter.heard, reporter.sequence) = (now, Some(report.sequence));
+            (reporter.heard, reporter.sequence) = (step.now, Some(report.sequence));
             // A process's last report may come after the end of its lifeline, and must not hide that.
             if reporter.lifeline != report.lifeline {
                 reporter.lifeline.iter().for_each(|name| self.by_lifeline.remove(name, &report.reporter));
                 lifeline.into_iter().for_each(|name| self.by_lifeline.insert(name, report.reporter));
                 reporter.lifeline = lifeline;
             }
-            self.take_in(now, report);
+            self.take_in(step, report);
         }
         Ok(CatalogResponse::Reported { roll: self.roll, has_all, has_lifeline: lifeline.is_some() })
     }
@@ -99,28 +108,44 @@ impl Register {
     }
 
     /// A reader belongs to whoever has brought its newest report, and only that reporter can close it.
-    fn take_in(&mut self, now: Time, Report { reporter, follows, changed, mut closed, .. }: Report) {
+    fn take_in(&mut self, step: &Step, Report { reporter, follows, changed, mut closed, .. }: Report) {
         if follows.is_none() {
             let open: BTreeSet<u64> = changed.iter().map(|report| report.id).collect();
             closed = self.by_reporter.get(&reporter).copied().filter(|id| !open.contains(id)).collect();
         }
-        closed.into_iter().for_each(|id| self.close(reporter, id));
-        changed.into_iter().for_each(|report| self.update(now, reporter, report));
+        closed.into_iter().for_each(|id| self.close(step, reporter, id));
+        changed.into_iter().for_each(|report| self.update(step, reporter, report));
     }
 
-    fn close(&mut self, reporter: u64, id: u64) {
-        if self.entries.get(&id).is_some_and(|entry| entry.reporter == reporter) {
-            self.entries.remove(&id);
+    fn close(&mut self, step: &Step, reporter: u64, id: u64) {
+        if let Some((_, entry)) = self.entries.extract_if(id..=id, |_, it| it.reporter == reporter).next() {
             self.by_reporter.remove(&reporter, &id);
+            self.ended.insert(entry.report, *entry.history, step.unix_ms);
         }
     }
 
-    fn update(&mut self, now: Time, reporter: u64, report: ReaderReport) {
+    /// Takes a reader's last report into its history. It closes no entry.
+    fn note_end(&mut self, step: &Step, mut last: ReaderReport) {
+        let (how, open) = (last.course.end.unwrap_or(Absence::Closed), self.entries.len());
+        match self.entries.get_mut(&last.id) {
+            // Its node has lost a reader that has since reported by itself.
+            Some(entry) if entry.report.sequence > last.sequence => {}
+            Some(entry) => {
+                entry.history.absorb(step.unix_ms, &mut last, open);
+                entry.history.note_end(how, step.unix_ms);
+            }
+            None => self.ended.note(step.unix_ms, last, how),
+        }
+    }
+
+    fn update(&mut self, step: &Step, reporter: u64, mut report: ReaderReport) {
         if self.entries.get(&report.id).is_none_or(|known| known.report.sequence <= report.sequence) {
             let id = report.id;
-            if let Some(old) = self.entries.insert(id, Entry { reporter, report, reported: now }) {
-                self.by_reporter.remove(&old.reporter, &id);
-            }
+            let old = self.entries.remove(&id).inspect(|old| self.by_reporter.remove(&old.reporter, &id));
+            let mut history = old.map_or_else(|| Box::new(self.ended.take(id)), |old| old.history);
+            history.end.take_if(|(how, _)| *how != Absence::Closed);
+            history.absorb(step.unix_ms, &mut report, self.entries.len());
+            self.entries.insert(id, Entry { reporter, report, reported: step.now, history });
             self.by_reporter.insert(reporter, id);
         }
     }
@@ -144,7 +169,11 @@ impl Register {
     /// Has the readers of these models report again.
     pub fn call_roll(&mut self, step: &mut Step, models: &BTreeSet<String>) {
         self.roll.number += 1;
-        for entry in self.entries.values().filter(|entry| models.contains(&entry.report.model)) {
+        for entry in self
+            .entries
+            .values()
+            .filter(|it| it.report.follower.is_none() && models.contains(&it.report.model))
+        {
             let reporter = self.reporters.get_mut(&entry.reporter).expect("readers go with their reporter");
             reporter.called = self.roll.number;
             if let Some(call) = reporter.listening.take() {
@@ -175,16 +204,44 @@ impl Register {
             reporter.lifeline.iter().for_each(|name| self.by_lifeline.remove(name, id));
         }
         let goes = |_: &u64, entry: &mut Entry| gone.contains_key(&entry.reporter) || entry.is_forgotten(now);
-        for (id, entry) in self.entries.scan_mut().extract_if(.., goes) {
-            self.by_reporter.remove(&entry.reporter, &id);
+        for (id, Entry { reporter, report, mut history, .. }) in self.entries.scan_mut().extract_if(.., goes)
+        {
+            self.by_reporter.remove(&reporter, &id);
+            match gone.get(&reporter).filter(|it| now <= it.heard + READER_FORGOTTEN_AFTER) {
+                Some(_) => history.note_end(Absence::Died, step.unix_ms),
+                None => {
+                    let silent_since = step.unix_ms.saturating_sub(READER_FORGOTTEN_AFTER.as_millis() as u64);
+                    history.note_end(Absence::Vanished, silent_since)
+                }
+            }
+            self.ended.insert(report, *history, step.unix_ms);
         }
     }
 
+    fn is_silent(&self, now: Time, entry: &Entry) -> bool {
+        entry.report.is_silent || now > self.reporters[&entry.reporter].heard + READER_SILENT_AFTER
+    }
+
     pub fn members(&self, now: Time) -> impl Iterator<Item = Member<'_>> {
-        self.entries.values().map(move |Entry { reporter, report, .. }| Member {
+        let readers = self.entries.values().filter(|entry| entry.report.follower.is_none());
+        readers.map(move |entry @ Entry { report, .. }| Member {
             report,
-            is_silent: report.is_silent || now > self.reporters[reporter].heard + READER_SILENT_AFTER,
+            is_silent: self.is_silent(now, entry),
             answered: if report.roll.term == self.roll.term { report.roll.number } else { 0 },
         })
+    }
+
+    /// All readers and followers that are open or remembered.
+    pub fn lines(&self, now: Time) -> impl Iterator<Item = Line<'_>> {
+        let open = self.entries.values().map(move |entry @ Entry { report, history, .. }| Line {
+            report,
+            history,
+            absence: self.is_silent(now, entry).then_some((Absence::Silent, u64::MAX)),
+        });
+        open.chain(self.ended.readers().map(|(report, history)| Line {
+            report,
+            history,
+            absence: history.end,
+        }))
     }
 }

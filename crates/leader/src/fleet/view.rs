@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::register::Member;
 use crate::Step;
 use reshard_catalog::Model;
-use reshard_wire::{Fleet, ReaderState, ReaderStatus};
+use reshard_wire::{Fleet, ReaderState, ReaderStatus, message::ReaderReport};
 
 /// A reader, or all ranks of a group.
 #[derive(Clone, Copy)]
@@ -40,10 +40,11 @@ impl Listed<'_> {
 /// The readers that these members make, by name. Ranks with the same name and group are one reader.
 pub(super) fn merge(mut members: Vec<Member<'_>>) -> Vec<Listed<'_>> {
     members.sort_by_key(|&Member { report, .. }| (&report.name, report.group, report.ranks, report.rank));
-    let are_one = |Member { report: one, .. }: &Member, Member { report: other, .. }: &Member| {
-        one.ranks > 1 && (&one.name, one.group, one.ranks) == (&other.name, other.group, other.ranks)
-    };
-    members.chunk_by(are_one).map(merge_group).collect()
+    members.chunk_by(|one, other| are_one(one.report, other.report)).map(merge_group).collect()
+}
+
+pub(super) fn are_one(one: &ReaderReport, other: &ReaderReport) -> bool {
+    one.ranks > 1 && (&one.name, one.group, one.ranks) == (&other.name, other.group, other.ranks)
 }
 
 /// A group has a version only if every rank is there and has it.

@@ -38,7 +38,15 @@ impl Host {
         self.sequence += 1;
         self.readers.iter_mut().for_each(|reader| reader.sequence += 1);
         let (reporter, sequence, lifeline) = (self.id, self.sequence, self.lifeline);
-        Report { reporter, sequence, follows: None, changed: self.readers.clone(), closed: vec![], lifeline }
+        Report {
+            reporter,
+            sequence,
+            follows: None,
+            changed: self.readers.clone(),
+            closed: vec![],
+            ended: vec![],
+            lifeline,
+        }
     }
 
     /// Reports without telling the readers of any roll call, and returns the leader's last.

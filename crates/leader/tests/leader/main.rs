@@ -30,5 +30,6 @@ mod shared_watches;
 mod sources;
 mod stand_ins;
 mod surplus;
+mod traces;
 mod upgrades;
 mod upkeep;

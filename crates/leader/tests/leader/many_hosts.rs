@@ -90,6 +90,7 @@ impl Fleet {
         };
         let (changed, closed, lifeline) = (vec![reader], Vec::new(), Some(id));
         self.send(CatalogRequest::Report(Report {
+            ended: vec![],
             reporter: id,
             sequence: 1,
             follows: None,

@@ -132,6 +132,8 @@ pub struct Rig {
     pub room_without: fn(u64, &[PublishId]) -> Result<u64>,
     pub leader: Leader,
     pub now: Time,
+    /// The leader's wall clock at time 0. Without it that clock stands still.
+    pub epoch_ms: Option<u64>,
     calls: u64,
     barriers: Vec<Ticket>,
     replies: Vec<(Call, Result<CatalogResponse>)>,
@@ -155,6 +157,7 @@ impl Rig {
             last_occasion,
             leader,
             now,
+            epoch_ms: None,
             calls,
             barriers,
             replies,
@@ -186,7 +189,8 @@ impl Rig {
     }
 
     pub fn handle(&mut self, event: Event) {
-        for action in self.leader.handle(Clock { now: self.now, unix_ms: 1 }, &self.catalog, event) {
+        let unix_ms = self.epoch_ms.map_or(1, |epoch_ms| epoch_ms + self.now.as_millis() as u64);
+        for action in self.leader.handle(Clock { now: self.now, unix_ms }, &self.catalog, event) {
             match action {
                 Action::Reply(call, response) => self.replies.push((call, response)),
                 Action::Propose(ticket, command) => self.proposals.push_back((Some(ticket), command)),

@@ -220,7 +220,7 @@ fn only_the_last_renewal_is_repeated_and_only_for_its_own_scope_and_leader() {
 fn only_the_last_report_is_repeated() {
     let mut rig = Rig::new();
     let (follows, changed, closed, lifeline) = Default::default();
-    let report = Report { reporter: 7, sequence: 2, follows, changed, closed, lifeline };
+    let report = Report { reporter: 7, sequence: 2, follows, changed, closed, ended: vec![], lifeline };
     let Ok(CatalogResponse::Reported { roll, .. }) = rig.ask(CatalogRequest::Report(report)) else {
         panic!()
     };

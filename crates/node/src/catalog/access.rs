@@ -123,7 +123,7 @@ fn check_size(request: &CatalogRequest, bytes: u64) -> Result<()> {
             false
         }
         Promote { .. } | Revoke { .. } | Census | FinishUpgrade | Timeline { .. } | ByHash(_) => false,
-        Answer(_) | Vet { .. } | AwaitRoll { .. } | Readers { .. } | Fleets | Follow(_) => false,
+        Answer(_) | Vet { .. } | AwaitRoll { .. } | Readers { .. } | Fleets | Follow(_) | Trace(_) => false,
     };
     match has_long_part || bytes <= MAX_SMALL_REQUEST_BYTES {
         true => Ok(()),

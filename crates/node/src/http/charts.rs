@@ -31,11 +31,16 @@ impl Scale {
 
     /// One bar. Each part has a class, and a length that is negative before the line. Later parts lie on top.
     pub fn bar(&self, parts: &[(&str, f64)]) -> Markup {
+        self.spans(&Vec::from_iter(parts.iter().map(|&(class, ms)| (class, ms.min(0.0), ms.max(0.0)))))
+    }
+
+    /// The same for parts that each begin and end anywhere. What lies beyond the scale is cut off.
+    pub fn spans(&self, parts: &[(&str, f64, f64)]) -> Markup {
         let percent = |ms: f64| format!("{:.2}%", 100.0 * ms / self.total_ms);
         html! {
             svg.bar {
-                @for (class, ms) in parts {
-                    rect class=(class) x=(percent(self.before_ms + ms.min(0.0))) width=(percent(ms.abs())) y="2" height="12" {}
+                @for (class, from, to) in parts {
+                    rect class=(class) x=(percent(self.before_ms + from)) width=(percent((to - from).min(self.total_ms))) y="2" height="12" {}
                 }
                 rect.line x=(percent(self.before_ms)) width="1.5" height="16" {}
             }

@@ -29,7 +29,7 @@ fn rows(fleet: &Fleet) -> Markup {
     let unnamed = fleet.counts.iter().sum::<u64>() - shown.len() as u64;
     html! {
         tr {
-            td rowspan=(1 + shown.len()) { b { (fleet.model) } }
+            td rowspan=(1 + shown.len()) { b { (super::model::link(&fleet.model)) } }
             td.note colspan="5" {
                 (fleet.explain_counts())
                 @if let Some(newest) = fleet.newest { "; the newest is " (newest) (last_commit(fleet)) }

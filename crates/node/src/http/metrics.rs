@@ -13,7 +13,7 @@ use prometheus_client::{
 };
 use reshard_wire::{
     ClusterStatus, ModelSummary, NodeStats,
-    message::{CatalogRequest, CatalogResponse},
+    message::{CatalogRequest, CatalogResponse, TraceQuery},
 };
 
 use crate::Node;
@@ -41,10 +41,11 @@ pub(super) async fn render(node: &Node) -> String {
     );
     // Only voters ask, so that scraping hundreds of hosts costs the leader nothing.
     if node.catalog.is_some() {
-        let (status, models, fleets) = tokio::join!(
+        let (status, models, fleets, traces) = tokio::join!(
             super::cluster_status(node),
             super::ask(node, CatalogRequest::Models),
-            super::ask(node, CatalogRequest::Fleets)
+            super::ask(node, CatalogRequest::Fleets),
+            super::ask(node, CatalogRequest::Trace(TraceQuery::Summaries))
         );
         let cluster = registry.sub_registry_with_prefix("cluster");
         register_gauges(cluster, [("up", "Whether the catalog answered this voter", status.is_ok().into())]);
@@ -54,6 +55,9 @@ pub(super) async fn render(node: &Node) -> String {
         }
         if let Ok(CatalogResponse::Fleets(fleets)) = fleets {
             super::fleets::register(cluster, &fleets);
+        }
+        if let Ok(CatalogResponse::Traces(traces)) = traces {
+            super::syncs::register(cluster, &traces);
         }
     }
     let mut text = String::new();

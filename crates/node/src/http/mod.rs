@@ -6,20 +6,22 @@ mod charts;
 mod fleets;
 mod listener;
 mod metrics;
+mod model;
 mod page;
 mod readiness;
 mod sites;
+mod syncs;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use http_body_util::Full;
 use hyper::{Method, Request, StatusCode, body::Bytes, header};
 pub(crate) use listener::Server;
-use reshard_base::{Error, Result};
+use reshard_base::{Error, ErrorKind, Result};
 use reshard_session::expect;
 use reshard_wire::{
     ClusterStatus, PublishId,
-    message::{CatalogRequest, CatalogResponse},
+    message::{CatalogRequest, CatalogResponse, TraceQuery},
 };
 
 use crate::Node;
@@ -100,11 +102,27 @@ async fn route<B>(subject: &Subject, request: Request<B>, private: bool) -> Resp
     if path == "/metrics" {
         return response(StatusCode::OK, metrics::CONTENT_TYPE, metrics::render(node).await);
     }
-    let (status, html) = match overview(node, request.uri().query().and_then(parse_sync)).await {
-        Ok(overview) => (StatusCode::OK, page::render(&node.host, &overview)),
-        Err(error) => (StatusCode::SERVICE_UNAVAILABLE, page::render_failure(&node.host, &error)),
+    let query = request.uri().query().unwrap_or_default();
+    let page = match model::parse(query) {
+        Some(wanted) => model_view(node, wanted).await,
+        None => overview(node, parse_sync(query)).await.map(|overview| page::render(&node.host, &overview)),
     };
+    let (status, html) = page.map(|html| (StatusCode::OK, html)).unwrap_or_else(|error| {
+        let (status, word) = match error.kind {
+            ErrorKind::InvalidArgument => (StatusCode::BAD_REQUEST, "invalid"),
+            ErrorKind::NotFound | ErrorKind::Lost => (StatusCode::NOT_FOUND, "not found"),
+            ErrorKind::Denied => (StatusCode::FORBIDDEN, "denied"),
+            _ => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+        };
+        (status, page::render_failure(&node.host, word, &error))
+    });
     response(status, "text/html; charset=utf-8", html)
+}
+
+async fn model_view(node: &Node, wanted: Result<TraceQuery>) -> Result<String> {
+    let response = ask(node, CatalogRequest::Trace(wanted?)).await?;
+    let trace = expect!(response, CatalogResponse::Traces(traces) => traces)?.pop();
+    Ok(model::render(&node.host, &trace.ok_or_else(reshard_session::unexpected_answer)?))
 }
 
 /// `sync=GROUP.SEQUENCE` chooses the version that the page explains.

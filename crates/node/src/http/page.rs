@@ -7,12 +7,12 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use reshard_base::Error;
 use reshard_wire::{
     ClusterStatus, Fleet, Footprint, HostReport, ModelSummary, PublishId, StagingState, SyncReport,
-    list_ranks, percent,
+    list_ranks, percent, seconds,
 };
 
 use super::{
     charts::{self, Scale},
-    fleets,
+    fleets, model,
 };
 
 const REFRESH_SECONDS: u32 = 10;
@@ -54,14 +54,18 @@ pub(super) fn render(host: &str, Overview { status, models, fleets, syncs, chose
         section #models { h2 { "Models" } (models_table(models, fleets, status)) }
         section #nodes { h2 { "Nodes" } (nodes_table(status)) }
     };
-    frame(host, status.health(), body)
+    frame(host, status.health(), badge(status.health()), body)
 }
 
-pub(super) fn render_failure(host: &str, error: &Error) -> String {
-    frame(host, "unavailable", html! { p.problem { (error) } })
+pub(super) fn render_failure(host: &str, word: &str, error: &Error) -> String {
+    frame(host, word, badge(word), html! { p.problem { (error) } })
 }
 
-fn frame(host: &str, health: &str, body: Markup) -> String {
+fn badge(health: &str) -> Markup {
+    html! { span class={ "health " (health) } { (health) } }
+}
+
+pub(super) fn frame(host: &str, title: &str, subject: Markup, body: Markup) -> String {
     let page = html! {
         (DOCTYPE)
         html lang="en" {
@@ -70,11 +74,11 @@ fn frame(host: &str, health: &str, body: Markup) -> String {
                 meta name="viewport" content="width=device-width, initial-scale=1";
                 meta http-equiv="refresh" content=(REFRESH_SECONDS);
                 link rel="icon" href="data:,";
-                title { "reshard: " (health) }
+                title { "reshard: " (title) }
                 style { (PreEscaped(include_str!("page.css"))) }
             }
             body {
-                header { h1 { a href="/" { "reshard" } } span class={ "health " (health) } { (health) } span.note { "seen from " bdi { (host) } } }
+                header { h1 { a href="/" { "reshard" } } (subject) span.note { "seen from " bdi { (host) } } }
                 (body)
             }
         }
@@ -110,11 +114,11 @@ fn timeline(syncs: &[SyncReport], explained: Option<&SyncReport>) -> Markup {
     html! {
         (legend(&[("store", "first extent stored, to the commit"), ("relay", "the median host's wait"), ("slow", "the slowest host's wait")]))
         table {
-            (headings(&["Model", "Version", "Committed", "", "Publish", "Last rank", "Median", "Slowest", "Changed", "Stored", "Hosts", "Stores sent", "Relayed", "Hosts that read it whole"]))
+            (headings(&["Model", "Version", "Committed", "", "Publish", "Last rank", "Median", "Slowest", "Changed", "Stored", "Hosts", "Stores sent", "Relayed", "Read whole by"]))
             @for sync in syncs {
                 @let (before, after) = reach(sync);
                 tr.chosen[explained.is_some_and(|explained| explained.publish == sync.publish)] {
-                    td { (sync.model) }
+                    td.name { (model::link(&sync.model)) }
                     td { a href={ "/?sync=" (sync.publish.group) "." (sync.publish.sequence) } { (sync.version) } }
                     td { (time(sync.time_ms)) }
                     td.wide { (scale.bar(&[("store", -(before as f64)), ("slow", after as f64), ("relay", sync.median_wait_ms as f64)])) }
@@ -124,7 +128,7 @@ fn timeline(syncs: &[SyncReport], explained: Option<&SyncReport>) -> Markup {
                     td { @if let Some(host) = sync.slowest.first() { (seconds(after)) " " bdi.note { (host.host) } } }
                     (footprint_cells(sync.footprint))
                     td { (sync.host_count) } td { (size(sync.store_bytes)) } td { (size(sync.relay_bytes)) }
-                    td.note { (sync.explain_whole_reads()) }
+                    td.prose { (sync.explain_whole_reads()) }
                 }
             }
         }
@@ -150,7 +154,7 @@ fn stragglers(sync: &SyncReport, status: &ClusterStatus) -> Markup {
                     }
                     td { (seconds(staging.wait_ms)) } td { (seconds(*asked_ms)) } td { (size(staging.needed_bytes)) }
                     td { (size(staging.store_bytes)) } td { (size(staging.relay_bytes)) }
-                    td { (status.explain(staging).unwrap_or_default()) @if let Some(reason) = whole_reason { " whole: " (reason) } }
+                    td.prose { (status.explain(staging).unwrap_or_default()) @if let Some(reason) = whole_reason { " whole: " (reason) } }
                 }
             }
         }
@@ -184,7 +188,7 @@ fn models_table(models: &[ModelSummary], fleets: &[Fleet], status: &ClusterStatu
         (headings(&["Model", "Version", "Committed", "Size", "Changed", "Stored", "State", "Run", "Pins", "Holds"]))
         @for model in models {
             tr {
-                td rowspan=(1 + model.versions.len().min(SHOWN_VERSIONS)) { b { (model.name) } }
+                td rowspan=(1 + model.versions.len().min(SHOWN_VERSIONS)) { b { (model::link(&model.name)) } }
                 td.note colspan="9" {
                     "versions: " (model.versions.len()) ", retain " (model.settings.retain) ", durability " (model.settings.durability) ", copies " (model.settings.copies.count())
                     @if let Some(fleet) = fleets.iter().find(|fleet| fleet.model == model.name) { (fleets::last_commit(fleet)) }
@@ -227,7 +231,7 @@ pub(super) fn headings(names: &[&str]) -> Markup {
     html! { tr { @for name in names { th { (name) } } } }
 }
 
-fn legend(entries: &[(&str, &str)]) -> Markup {
+pub(super) fn legend(entries: &[(&str, &str)]) -> Markup {
     html! { p.legend { @for (class, meaning) in entries { span { i class=(class) {} (meaning) } } } }
 }
 
@@ -235,11 +239,7 @@ pub(super) fn size(bytes: u64) -> String {
     ByteSize(bytes).display().iec().to_string()
 }
 
-pub(super) fn seconds(ms: u64) -> String {
-    format!("{:.2} s", ms as f64 / 1000.0)
-}
-
-fn time(unix_ms: u64) -> String {
+pub(super) fn time(unix_ms: u64) -> String {
     let since = Duration::from_secs((unix_ms / 1000).min(MAX_UNIX_SECONDS));
     humantime::format_rfc3339_seconds(UNIX_EPOCH + since).to_string()
 }

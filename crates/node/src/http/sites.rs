@@ -7,11 +7,11 @@ use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
     registry::Registry,
 };
-use reshard_wire::SiteStatus;
+use reshard_wire::{SiteStatus, seconds};
 
 use super::{
     fleets::label,
-    page::{headings, seconds, size},
+    page::{headings, size},
 };
 use crate::Node;
 

@@ -155,6 +155,8 @@ pub enum CatalogRequest {
     /// Answered with `Timeline`: the last syncs, newest first. `detail`, or else the newest that any host has
     /// read, lists many hosts, and the others only their slowest.
     Timeline { detail: Option<PublishId> },
+    /// Answered with `Traces`: one for each model that was asked about.
+    Trace(super::TraceQuery),
     /// Another request, encoded. If its answer is long, `Hashed` comes in its place.
     ByHash(Bytes),
     /// Answered with `Answer`: the encoded answer for which this voter lately gave this hash.
@@ -276,6 +278,7 @@ pub enum CatalogResponse {
     /// The ids of the revoked credentials, and for a voter or a store their warrants.
     Revocations(BTreeSet<u64>, Warrants),
     Timeline(Vec<SyncReport>),
+    Traces(Vec<crate::ModelTrace>),
     Hashed(Hash),
     Answer(Bytes),
     /// The revert must be asked for again. The text completes "waiting for ...". The number is a later
@@ -402,6 +405,9 @@ pub struct Closing {
     /// So many publishes, from this one on, are saved at once, since the rank's caller waits for that.
     #[serde(default, skip_serializing_if = "reshard_base::wire::is_default")]
     pub awaited_publishes: u8,
+    /// How long the rank took until it first closed, for the timeline.
+    #[serde(default)]
+    pub times: crate::RankTimes,
 }
 
 /// An extent that a rank has found no room for.

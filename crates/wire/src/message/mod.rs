@@ -4,6 +4,7 @@
 mod archive;
 mod catalog;
 mod census;
+mod course;
 mod data;
 mod keepers;
 mod local;
@@ -26,6 +27,7 @@ mod watch;
 pub use archive::*;
 pub use catalog::*;
 pub use census::*;
+pub use course::*;
 pub use data::*;
 pub use keepers::*;
 pub use local::*;

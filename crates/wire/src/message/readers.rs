@@ -46,6 +46,12 @@ pub struct ReaderReport {
     /// Whether it is a rank of an engine that a follower drives.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_followed: bool,
+    /// Present if it is a follower, which only tells how its replica's updates go, and is not listed as a reader.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follower: Option<super::Aim>,
+    /// How its last updates have gone.
+    #[serde(default)]
+    pub course: super::Course,
 }
 
 impl ReaderReport {
@@ -54,6 +60,7 @@ impl ReaderReport {
         check_name("model", &self.model)?;
         check_name("reader", &self.name)?;
         check_name("host", &self.host)?;
+        self.course.check()?;
         check_rank(self.rank, self.ranks)
     }
 }
@@ -71,6 +78,9 @@ pub struct Report {
     pub changed: Vec<ReaderReport>,
     /// The ids of those that it no longer reports.
     pub closed: Vec<u64>,
+    /// The last reports of those of them that have ended. They are sent once, and may be lost.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ended: Vec<ReaderReport>,
     /// The lifeline whose end would show that its readers are dead. A node has none, since its readers may outlive it.
     pub lifeline: Option<u64>,
 }

@@ -9,6 +9,7 @@ mod quota;
 mod readers;
 mod report;
 mod timeline;
+mod trace;
 mod upgrade;
 mod version;
 
@@ -18,5 +19,6 @@ pub use quota::*;
 pub use readers::*;
 pub use report::*;
 pub use timeline::*;
+pub use trace::*;
 pub use upgrade::*;
 pub use version::*;

@@ -158,7 +158,7 @@ pub struct HostReport {
     pub host: String,
     /// Its node's address.
     pub address: String,
-    /// How long after the commit its readers asked.
+    /// How long after the commit its readers asked. It is 0 if another leader's clock has timed the commit.
     pub asked_ms: u64,
     /// How that went.
     pub staging: StagingReport,

@@ -8,7 +8,7 @@ use crate::common::{
     tensors::{check_fetch, cut, publish, shards, small_model},
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
-use reshard_client::{Among, ErrorKind::*, ListingOptions, Selector};
+use reshard_client::{Among, ErrorKind::*, Listing, ListingOptions, Selector};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -244,17 +244,76 @@ async fn a_browser_shows_the_page_with_names_as_text() {
     assert_mentions(&page, &["default-src 'none'", "&lt;script&gt;", "id=\"timeline\"", "id=\"traffic\""]);
     assert!(!["<script", "<img", "//"].iter().any(|outside| page.contains(outside)), "{page}");
 
-    let mut browser = Command::new("chromium");
-    browser.args(["--headless", "--disable-gpu", "--no-first-run", "--disable-background-networking"]);
-    browser.args(["--disable-component-update", "--disable-sync", "--dump-dom"]);
-    browser.args(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
-    browser.arg(format!("--user-data-dir={}", cluster.home.path("browser").display()));
-    let Ok(output) = browser.arg(format!("http://anyone:{token}@{address}/")).output() else {
+    let show = |path: &str| {
+        let mut browser = Command::new("chromium");
+        browser.args(["--headless", "--disable-gpu", "--no-first-run", "--disable-background-networking"]);
+        browser.args(["--disable-component-update", "--disable-sync", "--dump-dom"]);
+        browser.args(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
+        browser.arg(format!("--user-data-dir={}", cluster.home.path("browser").display()));
+        let output = browser.arg(format!("http://anyone:{token}@{address}{path}")).output().ok()?;
+        Some(String::from_utf8_lossy(&output.stdout).into_owned())
+    };
+    let Some(dom) = show("/") else {
         return reshard_kit::skip("there is no `chromium` on the PATH to show the page");
     };
-    let dom = String::from_utf8_lossy(&output.stdout);
-    let name = "<td>&lt;script&gt;document.title='ran'&lt;/script&gt;&lt;img src=x&gt;\"&amp;</td>";
+    let name = ">&lt;script&gt;document.title='ran'&lt;/script&gt;&lt;img src=x&gt;\"&amp;</";
     assert_mentions(&dom, &["<title>reshard: healthy</title>", name, "Slowest hosts", " to up-2: "]);
+
+    let _listing = serve_next_version(&cluster).await;
+    let link = dom.split('"').find(|it| it.starts_with("/?model=")).expect("a link to the model's view");
+    let dom = show(link).unwrap();
+    assert_mentions(
+        &dom,
+        &["<title>reshard: &lt;script&gt;", "Serving: 1 of 1 replicas", "The slowest is <bdi>&lt;script"],
+    );
+    assert!(!dom.contains("<script") && !dom.contains("<img"), "{dom}");
+}
+
+/// Has one replica, which is named like the model, wait for version 2 and serve it.
+async fn serve_next_version(cluster: &Cluster) -> Listing {
+    let store = cluster.connect(&cluster.url, Some(2)).await.unwrap();
+    let options = ListingOptions { name: Some(NAME.into()), ..Default::default() };
+    let listing = store.listing(NAME, options, WAIT).await.unwrap();
+    listing.set(Some(1));
+    store.wait_applied(NAME, 1, Among::names([NAME]), WAIT).await.unwrap();
+    publish(&store, NAME, &small_model(2)).await.unwrap();
+    listing.set(Some(2));
+    store.wait_applied(NAME, 2, Among::names([NAME]), WAIT).await.unwrap();
+    listing
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_timeline_shows_in_the_metrics_and_the_commands_and_a_wrong_name_is_refused() {
+    let (cluster, address, token) = start();
+    publish(&cluster.store().await, NAME, &small_model(1)).await.unwrap();
+    let _listing = serve_next_version(&cluster).await;
+    let traced = cluster.json(&["trace", NAME]);
+    let file = traced["file"].as_str().unwrap();
+    assert_eq!(file, "script-document-title--ran---script--img-src-x-2.trace.json");
+    let document: Value = serde_json::from_slice(&fs::read(cluster.home.path(file)).unwrap()).unwrap();
+    assert_eq!(document["traceEvents"][0]["args"]["name"], format!("{NAME} version 2, step 0"));
+    let most_ms =
+        traced["trainer"]["lead_ms"].as_u64().unwrap() + traced["serving"]["most_ms"].as_u64().unwrap();
+
+    let scrape = get(&address, "/metrics", &bearer(&token)).1;
+    let value = |name: &str, labels: &str| {
+        metric(&scrape, &format!("reshard_cluster_{name}{{{MODEL_LABEL}{labels}}}"))
+    };
+    assert_eq!([value("sync_version", ""), value("newest_replicas", ",state=\"serving\"")], [2.0, 1.0]);
+    // A later report can only correct the time downwards.
+    assert!(value("sync_seconds", ",until=\"95%\"") <= most_ms as f64 / 1000.0);
+    assert_mentions(
+        &cluster.run(&["show", NAME]).ok(),
+        &["blocked for", "1 of 1 replicas", "SLOWEST REPLICA"],
+    );
+
+    cluster.run(&["trace", "absent"]).fails(NotFound, &["absent"]);
+    cluster.run(&["trace", NAME, "3"]).fails(NotFound, &["no version 3 yet"]);
+    cluster.run(&["trace", NAME, "--out", "no/folder/t.json"]).fails(NotFound, &["no/folder"]);
+    for (query, code) in [("model=absent", 404), ("model=", 400), ("model=m&version=%3Cb%3E", 400)] {
+        let (found, page) = get(&address, &format!("/?{query}"), &bearer(&token));
+        assert!(found == code && !page.contains("<b>"), "{page}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,144 @@
+//! Joins the trainer's, the hosts' and the replicas' parts of a sync, for whoever asks.
+
+use std::collections::BTreeMap;
+
+use reshard_base::{Error, Result, Scope};
+use reshard_wire::{
+    ModelTrace, PublishId, SyncTrace,
+    limits::check_name,
+    message::{CatalogResponse, TraceQuery},
+};
+
+use super::{Record, SYNCS_KEPT, Timeline};
+use crate::{
+    Step,
+    fleet::{Commit, Fleets, Replicas},
+};
+
+/// The most replicas that one trace lists.
+const MAX_REPLICAS_LISTED: usize = 8192;
+/// How many of a model's syncs a summary looks through for one that 95% of the replicas serve.
+const SYNCS_SUMMARIZED: usize = 4;
+
+impl Timeline {
+    pub fn trace(
+        &mut self,
+        step: &Step,
+        fleets: &Fleets,
+        query: TraceQuery,
+        scope: &Scope,
+    ) -> Result<CatalogResponse> {
+        self.note_commits(step);
+        let traces = match query {
+            TraceQuery::Summaries => {
+                let models = fleets.replicas(step, |model| scope.has(model)).into_iter();
+                Vec::from_iter(models.map(|(model, replicas)| self.summary(step, model, &replicas)))
+            }
+            TraceQuery::Model { model, version, replicas, history } => {
+                let listed = (replicas as usize).clamp(1, MAX_REPLICAS_LISTED);
+                vec![self.of_model(step, fleets, &model, (version, listed), history)?]
+            }
+        };
+        Ok(CatalogResponse::Traces(traces))
+    }
+
+    fn summary(&self, step: &Step, model: &str, replicas: &Replicas) -> ModelTrace {
+        let syncs = self.syncs_of(step, model).into_iter().rev().take(SYNCS_SUMMARIZED);
+        let mut syncs = syncs.filter_map(|(_, publish)| self.sync(step, publish, replicas, None));
+        let is_served = |sync: &SyncTrace| sync.serving.most_ms.is_some();
+        let newest = syncs.next();
+        let served = newest.as_ref().filter(|it| !is_served(it)).and_then(|_| syncs.find(is_served));
+        let (_, recent_deaths) = replicas.deaths();
+        let syncs = newest.into_iter().chain(served).collect();
+        ModelTrace { model: model.to_owned(), syncs, recent_deaths, ..Default::default() }
+    }
+
+    fn of_model(
+        &self,
+        step: &Step,
+        fleets: &Fleets,
+        model: &str,
+        (version, listed): (Option<u64>, usize),
+        with_history: bool,
+    ) -> Result<ModelTrace> {
+        check_name("model", model)?;
+        let replicas = fleets.replicas(step, |name| name == model).remove(model);
+        // Readers may open before their model exists.
+        if replicas.is_none() || version.is_some() {
+            step.catalog.model(model)?;
+        }
+        let (replicas, known) = (replicas.unwrap_or_default(), self.syncs_of(step, model));
+        let chosen = match version {
+            Some(number) => {
+                Some(known.get(&number).copied().map_or_else(|| stored(step, model, number), Ok)?)
+            }
+            None => known.last_key_value().map(|(_, publish)| *publish),
+        };
+        let others = known.into_values().rev().filter(|publish| with_history && Some(*publish) != chosen);
+        let wanted =
+            chosen.map(|publish| (publish, Some(listed))).into_iter().chain(others.map(|it| (it, None)));
+        let syncs = wanted.filter_map(|(publish, listed)| self.sync(step, publish, &replicas, listed));
+        let (deaths, recent_deaths) = replicas.deaths();
+        Ok(ModelTrace {
+            model: model.to_owned(),
+            led_for_ms: step.unix_ms.saturating_sub(self.start.as_ref().map_or(0, |start| start.unix_ms)),
+            syncs: syncs.collect(),
+            readers: with_history.then(|| fleets.furthest_behind(step, model, listed)),
+            deaths,
+            recent_deaths,
+        })
+    }
+
+    /// The model's last versions, with those that are remembered though they have been deleted.
+    fn syncs_of(&self, step: &Step, model: &str) -> BTreeMap<u64, PublishId> {
+        let stored =
+            step.catalog.models.get(model).into_iter().flat_map(|it| it.visible().rev().take(SYNCS_KEPT));
+        let remembered = self.records.iter().filter(|(_, record)| record.model == model);
+        let remembered = remembered.map(|(publish, record)| (record.version, *publish));
+        let all = BTreeMap::from_iter(remembered.chain(stored.map(|it| (it.info.number, it.info.publish))));
+        all.into_iter().rev().take(SYNCS_KEPT).collect()
+    }
+
+    /// It lists the hosts and the ranks only if it lists a number of replicas.
+    fn sync(
+        &self,
+        step: &Step,
+        publish: PublishId,
+        replicas: &Replicas,
+        listed: Option<usize>,
+    ) -> Option<SyncTrace> {
+        let unrecorded = if self.records.contains_key(&publish) {
+            None
+        } else {
+            Record::new(step, self.start.as_ref(), publish)
+        };
+        let record = self.records.get(&publish).or(unrecorded.as_ref())?;
+        let time_ms = record.is_timed_here.then_some(record.time_ms);
+        let traced = replicas.trace(Commit { version: record.version, time_ms }, listed.unwrap_or(1));
+        let mut trainer = record.trainer.clone();
+        trainer.iter_mut().filter(|_| listed.is_none()).for_each(|trainer| trainer.ranks.clear());
+        let is_dropped = unrecorded.is_some() && step.catalog.version_of(publish)?.info.reverted_to.is_none();
+        Some(SyncTrace {
+            sync: record.report(publish, listed.is_some()),
+            step: record.step,
+            gap: traced.gap.or(is_dropped.then_some(reshard_wire::Gap::Forgotten)),
+            trainer,
+            serving: traced.serving,
+            replica_count: traced.count,
+            replicas: traced.slowest,
+        })
+    }
+}
+
+/// The publish of a version that is older than those which the timeline has.
+fn stored(step: &Step, model: &str, number: u64) -> Result<PublishId> {
+    let found = step.catalog.model(model)?;
+    match found.resolve(&reshard_wire::Selector::Number(number)) {
+        Ok(number) => Ok(found.versions[&number].info.publish),
+        Err(error) if number == 0 || number > found.latest => Err(error),
+        Err(error) => Err(Error::not_found(format!(
+            "{}; the leader remembers only the last {SYNCS_KEPT} syncs of a model since its election",
+            error.message
+        ))),
+    }
+}
