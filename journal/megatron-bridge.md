@@ -48,6 +48,9 @@ These are single runs on a busy machine, with eight ranks and three nodes sharin
 | Recording one rank's part of 8 layers at DeepSeek-V3's real sizes, of 32 ranks, with interleaved experts | 1.3 CPU-seconds | |
 | The same for Qwen3-Next | 1.9 CPU-seconds | |
 
+Later runs on a less busy machine, in turn, put that opening at 8.4 and 9.0 CPU-seconds with no change to the code, and at 7.6 and 8.5 with Python's collector off for the recording, which it now is.
+So the goal is met in CPU time, mostly because the first figure had the machine's load in it. With eight ranks on four cores it took 16 to 21 s.
+
 The opening follows the tensors of a rank's pipeline stage, at about 0.1 ms each, and not the rank's own share of them, since Bridge names every other rank's experts too.
 
 Qwen3, Mistral, OLMoE, GLM-4.7-Flash, MiniMax-M2, ERNIE 4.5, EXAONE-MoE, HY-V3, Qwen2.5-VL and both Qwen3-VLs also equalled Bridge's export in one run, with no code for them. So did Qwen3-Next in the buffers of Megatron's DDP, which were freed and filled again between publishes. Qwen3.5, Nemotron-H and Gemma 3 can't be built on the stand-ins for Transformer Engine.
@@ -56,6 +59,7 @@ Qwen3, Mistral, OLMoE, GLM-4.7-Flash, MiniMax-M2, ERNIE 4.5, EXAONE-MoE, HY-V3, 
 
 - We expected the dispatcher to be most of the recording's cost, since Bridge makes five calls for each expert of each other rank. Answering `squeeze`, `unsqueeze` and `empty_like` by shorter paths took one rank's 51,000 tensors only from 6.2 to 5.6 CPU-seconds.
   The profile is then flat, and turning off Python's collector gains 0.3. To go much lower, the recording would have to skip other ranks' experts, which means patching Bridge.
+- Having `squeeze` return the stand-in that `unsqueeze` was called on spares 50,000 objects, and gained nothing that two runs could show: 8.2 and 8.3 CPU-seconds against 7.6 and 8.5. It was dropped.
 - Bridge leaves out the embedding's copy on an MTP layer's stage. A task with no result counts as computed, since a hook may have kept its tensor for later, so that copy made each publish call Bridge for nothing. Computed tasks that yield nothing are now dropped.
 - The tests' environment first had PyPI's torch, and took 6 GB. With conda-forge's build for CPUs, and empty modules for Megatron's Triton kernels, it takes under 3.
 

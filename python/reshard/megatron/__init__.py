@@ -11,6 +11,7 @@ from typing import Any
 import torch
 import torch.distributed as dist
 
+from reshard._collector import uncollected
 from reshard._torch.ranks.team import Team
 from reshard.torch import Part
 
@@ -52,6 +53,8 @@ def source(
 
     # No rank may enter Bridge's collectives unless all do.
     call.agree(lambda: chunks.extend(checked_chunks(model_chunks, bridge)))
-    samples = sorted(set().union(*call.distinct(record)))
+    with uncollected():
+        samples = sorted(set().union(*call.distinct(record)))
+    # This has real tensors, which a cycle must not keep.
     call.agree(lambda: recordings[0].check(samples))
     return Live(recordings[0])

@@ -2,11 +2,9 @@
 
 from __future__ import annotations
 
-import contextlib
-import gc
 import logging
 import math
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -15,6 +13,7 @@ from numpy.typing import NDArray
 
 import reshard
 from reshard import Shard
+from reshard._collector import uncollected
 from reshard._torch.tensors.dtypes import dtype_of
 
 from .attributes import lessons_of
@@ -61,7 +60,7 @@ def learn(
     for _ in range(3):
         made, reason, is_final = None, None, False
         try:
-            with _uncollected():
+            with uncollected():
                 made = Map(
                     _recorded(info, buffers, load, even, fixed),
                     model,
@@ -107,16 +106,6 @@ def _reference(model: torch.nn.Module) -> tuple[dict[str, object], str | None]:
 def _state(model: torch.nn.Module) -> dict[str, object]:
     """A number that each load changes may be what tells a forward pass that its cache is old."""
     return {**numbers(model), **digests(reachable(model))}
-
-
-@contextlib.contextmanager
-def _uncollected() -> Iterator[None]:
-    """Python would look for cycles in the growing tape again and again."""
-    with contextlib.ExitStack() as stack:
-        if gc.isenabled():
-            stack.callback(gc.enable)
-        gc.disable()
-        yield
 
 
 def _recorded(
