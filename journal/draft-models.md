@@ -32,11 +32,16 @@ Names differ by family, so the draft's loader is rehearsed on the whole version,
 transformers drops MTP layers, so most trainers on FSDP publish none, and their engines worked before. To refuse such versions would stop a fleet whose answers are right. So a version has all of a draft's layers or none, and with none the draft keeps its own.
 The one exception is a draft that has only a dummy start's noise, which could never be of use.
 
+## A preset quantised what drafts build plain
+
+The first quantised draft didn't start: `fp8-block` had given `eh_proj` scales, and vLLM builds that layer as a plain `nn.Linear` in 16 families. Its loader for DeepSeek raised. SGLang's started without a word.
+Presets now leave it plain, with Qwen's `mtp.fc` and the draft's copy of the head. A config that lists its plain layers is followed as before.
+
 ## What ran
 
 | | vLLM 0.36, two ranks | SGLang 1.0.1, one rank |
 |---|---|---|
-| Every reachable tensor of both models equals a cold start's, after four updates | GLM-4.5, DeepSeek-V3 and Qwen3-Next; direct and layerwise; from a dummy start | The same families; with a token map, and with an embedding of its own |
+| Every reachable tensor of both models equals a cold start's, after four updates | GLM-4.5, DeepSeek-V3 and Qwen3-Next; direct and layerwise; from a dummy start; in FP8; on a pipeline's last stage | The same families; in FP8; with a token map, and with an embedding of its own |
 | A server's accepted share: cold, after another version, and after the first again | 1, 1, 1 | 1, 1, 1 |
 
 Both servers ran their kernels in Triton's interpreter. No GPU, no real pipeline and none of EAGLE's own classes have run.

@@ -594,6 +594,7 @@ Each file says how it ended.
 - [A loop of short calls by number gets nothing](polls-by-number-starve.md)
 - [A power cut made a voter's folder a copy](power-cut-makes-a-copy-without-a-journal.md)
 - [Preempted workers stopped the trainer](preempted-workers-stop-the-trainer.md)
+- [Presets quantise an MTP layer's projection](presets-quantise-a-drafts-projection.md)
 - [Probes kept a busy SGLang from following](probes-starve-a-loaded-sglang.md)
 - [A trainer never learnt which saves its saving process had agreed on](process-mode-leaves-saves-unsettled.md)
 - [A save in torch's saving process didn't wait for a restarting cluster](process-mode-save-ignores-its-timeout-in-a-restart.md)

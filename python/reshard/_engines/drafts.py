@@ -11,6 +11,7 @@ import copy
 import gc
 import logging
 import math
+import os
 import re
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from typing import Any, TypeAlias
@@ -142,6 +143,11 @@ class DraftLoad:
         if reads.is_whole:
             return reads.buffers[0].clone()
         return sliced(reads, dtype_of(self._tensors[reads.name]))
+
+
+def is_one_checkpoint(draft: str, target: str) -> bool:
+    """Each is a folder, or a model of the hub."""
+    return os.path.realpath(draft) == os.path.realpath(target)
 
 
 def stand_in(reads: Reads, dtype: torch.dtype) -> torch.Tensor:

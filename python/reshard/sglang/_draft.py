@@ -10,7 +10,7 @@ from sglang.srt.speculative import pp_draft_embedding as embeddings
 
 import reshard
 from reshard._engines import drafts
-from reshard._engines.drafts import Tensors, misfit
+from reshard._engines.drafts import Tensors, is_one_checkpoint, misfit
 
 from ._fit import Served
 from ._rehearsal import load, rehearsing, updating
@@ -21,7 +21,9 @@ def drafts_of(scheduler: Any) -> list[Draft]:
     target, worker = scheduler.tp_worker.model_runner, scheduler.draft_worker
     runners = [it for _, it in worker.weight_update_runners()] if worker is not None else []
     borrowed = {*target.model.parameters(), *(it for it, _, _ in _short_heads(scheduler))}
-    own = (it for it in runners if it.model_config.model_path == target.model_config.model_path)
+    own = (
+        it for it in runners if is_one_checkpoint(it.model_config.model_path, target.model_config.model_path)
+    )
     return [Draft(it, borrowed, worker) for it in own]
 
 
@@ -38,7 +40,9 @@ def _short_heads(scheduler: Any) -> Iterator[tuple[torch.Tensor, torch.Tensor, t
     # An EAGLE-3 draft has its own head for those tokens.
     if worker is not None and isinstance(rows, torch.Tensor) and not worker.speculative_algorithm.is_eagle3():
         _, head = embeddings.resolve_target_embed_and_head(scheduler.tp_worker.model_runner.model)
-        yield worker.draft_runner.model.lm_head.weight, head, rows
+        # So has a draft that stands alone, for all tokens.
+        if len(short := worker.draft_runner.model.lm_head.weight) == len(rows):
+            yield short, head, rows
 
 
 class Draft(drafts.Draft):

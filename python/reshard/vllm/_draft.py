@@ -14,7 +14,7 @@ from vllm.model_executor.model_loader.utils import get_draft_load_config
 
 import reshard
 from reshard._engines import drafts
-from reshard._engines.drafts import Tensors, misfit, stand_in
+from reshard._engines.drafts import Tensors, is_one_checkpoint, misfit, stand_in
 from reshard._torch.streams.slices import Reads, rehearsal
 from reshard._torch.tensors.dtypes import dtype_of
 
@@ -28,7 +28,9 @@ def drafts_of(runner: Any) -> list[Draft]:
         return []
     own = spec.draft_model_config
     is_in_checkpoint = (
-        own is not None and own is not config.model_config and own.model == config.model_config.model
+        own is not None
+        and own is not config.model_config
+        and is_one_checkpoint(own.model, config.model_config.model)
     )
     # With this setting vLLM frees most of a draft's weights.
     return [Draft(runner)] if is_in_checkpoint and not getattr(spec, "prefill_context_kv_only", 0) else []

@@ -1,11 +1,17 @@
 """Checkpoints with an MTP layer, which transformers' own models lack, and engines that speculate on CPUs."""
 
+import contextlib
+import subprocess
 import sys
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import torch
 import transformers
+from conftest import COMMAND
 from safetensors.torch import load_file, save_file
+
+from reshard.torch import Publisher
 
 from . import models
 
@@ -81,6 +87,22 @@ def fitted(seed: int, folder: Path) -> dict[str, torch.Tensor]:
 def nudge(state: dict[str, torch.Tensor], chosen=lambda _: True) -> None:
     for values in (it.view(-1) for name, it in state.items() if chosen(name)):
         values[torch.randint(len(values), [1 + len(values) // 50])] += 0.25
+
+
+@contextlib.contextmanager
+def quantising(store, model: str, folder: Path, preset: str) -> Iterator[Callable[[], tuple[int, Path]]]:
+    """Gives a call that publishes a DeepSeek's next step, and returns the version and its export."""
+    state = tensors("deepseek", 0, folder / "plain")
+
+    def step() -> tuple[int, Path]:
+        nudge(state)
+        export = folder / str(version := publisher.publish().wait())
+        subprocess.run([*COMMAND, "export", model, export, "--as-stored"], check=True)
+        return version, export
+
+    files = {"config.json": (folder / "plain/config.json").read_text()}
+    with Publisher(store, model, state, quantize=preset, files=files) as publisher:
+        yield step
 
 
 def triton_in(folder: Path) -> Path:

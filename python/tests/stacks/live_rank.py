@@ -8,7 +8,7 @@ from unittest import mock
 
 import torch
 from vllm.config import set_current_vllm_config
-from vllm.distributed import destroy_model_parallel, initialize_model_parallel
+from vllm.distributed import destroy_model_parallel, initialize_model_parallel, parallel_state
 from vllm.lora.worker_manager import LRUCacheWorkerLoRAManager
 from vllm.v1.worker.gpu.spec_decode.eagle.utils import load_eagle_model
 
@@ -143,8 +143,10 @@ def served(rank: int) -> tuple[bool, int | None]:
     return not now.engine.torn, now.engine.served()[1]
 
 
-def _draft_of(model: torch.nn.Module, config) -> torch.nn.Module:
-    with set_current_vllm_config(config):
+def _draft_of(model: torch.nn.Module, config) -> torch.nn.Module | None:
+    if not parallel_state.get_pp_group().is_last_rank:
+        return None
+    with set_current_vllm_config(config), parallel_state.single_pp_stage():
         return load_eagle_model(model, config)
 
 
@@ -152,6 +154,7 @@ def add_draft(rank: int) -> None:
     """As a worker with a `speculative_config` does."""
     now.draft = _draft_of(now.engine.model, now.config)
     runner = SimpleNamespace(vllm_config=now.config, device=torch.device("cpu"))
+    runner.draft_context = parallel_state.single_pp_stage
     runner.get_model, runner.get_draft_model = lambda: now.engine.model, lambda: now.draft
     _worker._find_drafts(
         SimpleNamespace(weight_transfer_engine=now.engine, model_runner=runner), lambda: None
@@ -162,5 +165,6 @@ def unlike_a_cold_start_with_a_draft(rank: int, checkpoint: Path, **options) -> 
     cold = base.cold_start(config := base.configure(checkpoint, **options))
     ours = state(torch.nn.ModuleDict({"target": now.engine.model, "draft": now.draft}))
     theirs = state(torch.nn.ModuleDict({"target": cold, "draft": _draft_of(cold, config)}))
-    assert sum(it.startswith("draft.") for it in theirs) > 10 and not now.engine.torn
+    assert sum(it.startswith("draft.") for it in theirs) > 10 or now.draft is None
+    assert not now.engine.torn
     return [path for path, it in theirs.items() if path not in ours or not torch.equal(it, ours[path])]

@@ -62,6 +62,15 @@ def test_target_and_draft_equal_a_cold_start_after_any_updates(engine, family, o
     assert engine.wrong() == []
 
 
+def test_a_draft_in_fp8_equals_a_cold_start(run, store, model, tmp_path):
+    with drafted.quantising(store, model, tmp_path, "fp8-block") as step:
+        run(rank.boot, start := step()[1], False, {"folder": start})
+        for _ in range(2):
+            version, export = step()
+            run(rank.load, run(rank.stage, model, version))
+    assert run(rank.way) == "in place" and run(rank.unlike_a_cold_start, export) == []
+
+
 def test_a_draft_is_loaded_without_a_map_too(run, engine):
     engine.boot("deepseek")
     engine.step()

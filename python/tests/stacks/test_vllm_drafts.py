@@ -45,10 +45,10 @@ class Following:
         self._pair.run(rank.update, self.publish(chosen))
         return [it for it, _ in self._pair.run(live_rank.way)]
 
-    def wrong(self, state=None) -> list[str]:
+    def wrong(self, state=None, **options) -> list[str]:
         cold = drafted.save(state or self.state, self.folder / "cold")
         found = self._pair.run(
-            live_rank.unlike_a_cold_start_with_a_draft, cold, speculative_config=MTP, **SHORT
+            live_rank.unlike_a_cold_start_with_a_draft, cold, speculative_config=MTP, **SHORT | options
         )
         return [path for it in found for path in it]
 
@@ -73,6 +73,36 @@ def test_target_and_draft_equal_a_cold_start_after_any_updates(engine, family, o
         drafted.nudge(engine.state, chosen)
         assert engine.step() == [way] * 2
     assert engine.wrong() == []
+
+
+def test_a_draft_in_fp8_equals_a_cold_start(pair, store, model, tmp_path):
+    options = SHORT | {"speculative_config": MTP}
+    pair.run(rank.use_fp8_kernels)
+    with drafted.quantising(store, model, tmp_path, "fp8-block") as step:
+        pair.run(rank.boot, step()[1], {"model": model}, **options)
+        pair.run(live_rank.add_draft)
+        for _ in range(2):
+            version, export = step()
+            pair.run(rank.update, version)
+    assert pair.run(live_rank.unlike_a_cold_start_with_a_draft, export, **options) == [[], []]
+    tensors = store.info(model).tensors
+    assert [tensors[f"model.layers.2.{it}.weight"].dtype for it in ("eh_proj", "self_attn.o_proj")] == [
+        "bf16",
+        "f8_e4m3",
+    ]
+
+
+def test_the_last_stage_of_a_pipeline_loads_the_draft(pair, engine, tmp_path):
+    drafted.tensors("glm", 0, tmp_path / "any")
+    pair.run(live_rank.lay_out, tmp_path / "any", 2)
+    try:
+        engine.boot("qwen3_next", **(stages := {"tensor_parallel_size": 1, "pipeline_parallel_size": 2}))
+        for _ in range(2):
+            drafted.nudge(engine.state)
+            assert engine.step() == ["in place"] * 2
+        assert engine.wrong(**stages) == []
+    finally:
+        pair.run(live_rank.lay_out, tmp_path / "any", 1)
 
 
 def test_a_draft_is_loaded_without_a_map_too(pair, engine):

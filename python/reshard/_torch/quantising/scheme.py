@@ -21,6 +21,8 @@ MATRIX, STACK = re.compile(r"(.*\.)?weight"), re.compile(r"(.*\.)?experts\.\w+(\
 NEVER = re.compile(
     r"(^|\.)(\w*emb\w*|wte|wpe|lm_head|score|classifier|(gate|\w*router)(\..*)?|shared_experts?_gate)$"
 )
+#: An MTP layer's projection of its two inputs, and its head. Most engines build them plain in any format.
+OF_A_DRAFT = re.compile(r"(^|\.)(eh_proj|mtp\.fc|shared_head\.head)$")
 MX_BLOCK = (1, 32)
 #: With DeepGEMM, engines quantise a block again unless its scale is a power of two.
 IN_POWERS_OF_TWO = {"scale_fmt": "ue8m0"}
@@ -149,6 +151,7 @@ class Scheme(NamedTuple):
             for name, shape in matrices.items()
             if (layer := layer_of(name)) in targets
             and not (layer in ignored or NEVER.search(layer))
+            and not (self.is_ours_to_choose and OF_A_DRAFT.search(layer))
             and self.has_form_for(shape)
         }
 
