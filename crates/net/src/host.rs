@@ -11,7 +11,7 @@ use reshard_base::{Context, Error, Result, random_u64};
 use rustix::{
     fs::{MemfdFlags, fstatvfs, memfd_create},
     io::Errno,
-    process::{Resource, Rlimit, geteuid, getrlimit, setrlimit},
+    process::{Resource, Rlimit, geteuid, getrlimit, getpriority_process, setpriority_process, setrlimit},
     system::uname,
 };
 
@@ -113,6 +113,16 @@ pub fn raise_file_limit() {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
+}
+
+/// This thread's niceness, which the threads that it starts inherit.
+pub fn thread_niceness() -> i32 {
+    getpriority_process(None).expect("a thread may ask for its own")
+}
+
+/// Sets that, as far as its range goes. Only a privileged process may lower it, and for any other this then does nothing.
+pub fn try_thread_niceness(niceness: i32) {
+    _ = setpriority_process(None, niceness);
 }
 
 #[cfg(test)]

@@ -63,6 +63,9 @@ pub use waiting::{Reached, format_at};
 const MAX_DEFAULT_THREADS: usize = 32;
 /// The threads of Raft, and again of the catalog's leader. Bulk transfers can't starve either.
 const CONTROL_THREADS: usize = 2;
+/// What they add to their niceness, if the process may lower it. A whole fleet waits for a leader that shares its cores with a trainer's
+/// compare. See `journal/early-announcements.md`.
+const CONTROL_NICENESS: i32 = -10;
 /// What errors call the stager's budget.
 const STAGE_MEMORY: &str = "the node's --stage-memory";
 
@@ -167,9 +170,8 @@ pub fn run<Stop: Future<Output = ()>>(
     reshard_net::raise_file_limit();
     reshard_memory::limit_heap_slack();
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let data = runtime("data", config.threads.unwrap_or(cores.min(MAX_DEFAULT_THREADS)))?;
-    let control =
-        config.voter.then(|| [runtime("raft", CONTROL_THREADS), runtime("catalog", CONTROL_THREADS)]);
+    let data = builder("data", config.threads.unwrap_or(cores.min(MAX_DEFAULT_THREADS))).build()?;
+    let control = config.voter.then(|| ["raft", "catalog"].map(control_runtime));
     let control: Vec<Runtime> = control.into_iter().flatten().collect::<Result<_>>()?;
     let lane = |at: usize| control.get(at).unwrap_or(&data).handle().clone();
     let lanes = Lanes { raft: lane(0), catalog: lane(1), data: data.handle().clone() };
@@ -178,8 +180,16 @@ pub fn run<Stop: Future<Output = ()>>(
     result
 }
 
-fn runtime(name: &str, threads: usize) -> Result<Runtime> {
-    Ok(Builder::new_multi_thread().worker_threads(threads.max(1)).thread_name(name).enable_all().build()?)
+fn builder(name: &str, threads: usize) -> Builder {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(threads.max(1)).thread_name(name).enable_all();
+    builder
+}
+
+fn control_runtime(name: &str) -> Result<Runtime> {
+    let niceness = reshard_net::thread_niceness() + CONTROL_NICENESS;
+    let hurry = move || reshard_net::try_thread_niceness(niceness);
+    Ok(builder(name, CONTROL_THREADS).on_thread_start(hurry).build()?)
 }
 
 async fn serve(config: NodeConfig, lanes: Lanes, stop: impl Future<Output = ()>) -> Result<Ending> {

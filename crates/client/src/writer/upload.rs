@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures::{FutureExt, future::OptionFuture};
-use reshard_base::{NodeId, Result};
+use reshard_base::{NodeId, Result, timing::PATIENCE};
 use reshard_transfer::{
     lateness::Usual,
     put::{EXTENTS_IN_FLIGHT, Takers, WHOLES_IN_FLIGHT},
@@ -23,6 +23,9 @@ use super::{extent::Extent, packed::Packed, rank::Rank};
 
 /// A rank's early receipts are this far apart for each rank of its group, so the leader gets 2,500 a second at most.
 const RECEIPT_GAP_PER_RANK: Duration = Duration::from_micros(400);
+/// They are also so many of their own round trips apart. Announcements wait in the leader's queue too, and ranks that
+/// asked again at once would keep that full. See `journal/early-announcements.md`.
+const RECEIPT_GAP_ROUND_TRIPS: u32 = 2;
 
 pub(super) struct Upload {
     rank: Arc<Rank>,
@@ -135,10 +138,14 @@ impl Upload {
 
 /// Sends an early receipt, and returns when the next may follow.
 async fn report(rank: &Rank, publish: PublishId, extents: Vec<(u32, Placed)>) {
-    let next = Instant::now() + RECEIPT_GAP_PER_RANK * rank.layout.world_size();
+    let began = Instant::now();
     // The closing receipt learns of any failure again.
     _ = rank.send_receipt(publish, extents, None).await;
-    sleep_until(next).await;
+    sleep_until(began + receipt_gap(rank.layout.world_size(), began.elapsed())).await;
+}
+
+fn receipt_gap(ranks: u32, round_trip: Duration) -> Duration {
+    (RECEIPT_GAP_PER_RANK * ranks).max((RECEIPT_GAP_ROUND_TRIPS * round_trip).min(PATIENCE))
 }
 
 /// An extent that has enough copies.

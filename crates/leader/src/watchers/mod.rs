@@ -36,8 +36,8 @@ const MIN_DELTA_BATCH_BYTES: u64 = 32 << 20;
 const MIN_WORTHWHILE_BYTES: u64 = 4 << 20;
 const MOST_SMALL_BATCHES: u64 = 8;
 const SMALL_BATCH_WAITS: Duration = Duration::from_secs(1);
-/// Full batches are this far apart for each host that waits, so the leader sends 2,000 announcements a second at most.
-const BATCH_GAP_PER_WATCHER: Duration = Duration::from_micros(500);
+/// Full batches are this far apart for each host that waits, so the leader sends 800 announcements a second at most.
+const BATCH_GAP_PER_WATCHER: Duration = Duration::from_micros(1250);
 
 /// The batches of one open publish.
 #[derive(Debug, Default)]

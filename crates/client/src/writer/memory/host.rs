@@ -6,6 +6,7 @@ use futures::future::{BoxFuture, join_all, ready};
 use parking_lot::Mutex;
 use reshard_base::Result;
 use reshard_memory::Memory;
+use reshard_net::{thread_niceness, try_thread_niceness};
 use reshard_plan::{Layout, MAX_EXTENT_BYTES, ReplicaSums, SnapshotPlan, Sources, Update};
 
 use super::{Compared, Inlet, RankLayout, WholeBytes, WriterMemory, pages::Pages};
@@ -16,6 +17,9 @@ const MIN_EXTENTS_PER_THREAD: usize = 2;
 const MAX_EXTENTS_PER_THREAD: usize = 16;
 /// More threads than this only wait for memory.
 const MAX_THREADS: usize = 16;
+/// What a long compare adds to its threads' niceness. On full cores its deltas would otherwise wait for it, while the
+/// readers' links are idle. See `journal/early-announcements.md`.
+const COMPARE_NICENESS: i32 = 8;
 
 /// The memory of a writer whose arrays the host can address.
 pub struct HostMemory {
@@ -69,7 +73,7 @@ impl WriterMemory for HostMemory {
         self.plan.check(arrays)
     }
 
-    /// It runs on this thread, with helpers if its host has cores to spare.
+    /// It has several threads if its host has cores to spare.
     fn compare(
         &mut self,
         arrays: &Sources<'_>,
@@ -78,12 +82,15 @@ impl WriterMemory for HostMemory {
         ready: &(dyn Fn(Compared) + Sync),
     ) -> Result<()> {
         let (layout, plan) = (&*self.layout, &self.plan);
-        for_each_on_threads(self.threads.min(extents.len()), extents.iter(), |&index| {
+        let compare = |&index: &u32| {
             let pages = &mut *self.extents.0[&index].lock();
             let updated = plan.update(layout, index, arrays, Pages::make_mut(pages)?, update)?;
             ready(Compared { index, updated, whole: Box::new(pages.clone()) });
             Ok(())
-        })
+        };
+        let all = || for_each_on_threads(self.threads.min(extents.len()), extents.iter(), compare);
+        // A whole copy is far ahead of any link, and with one extent for each thread there is nothing to overlap.
+        if update.wants_delta && extents.len() > self.threads { giving_way(all) } else { all() }
     }
 
     fn replica_sums(&self, arrays: &Sources<'_>) -> Result<ReplicaSums> {
@@ -100,6 +107,18 @@ impl WholeBytes for Arc<Pages> {
     fn fetch(&self) -> BoxFuture<'_, Result<Arc<Pages>>> {
         Box::pin(ready(Ok(self.clone())))
     }
+}
+
+/// Runs `work` at a lower priority. That takes a thread, since only a privileged one could have its priority back.
+fn giving_way<T: Send>(work: impl Fn() -> T + Sync) -> T {
+    let lowered = || {
+        try_thread_niceness(thread_niceness() + COMPARE_NICENESS);
+        work()
+    };
+    thread::scope(|scope| match thread::Builder::new().spawn_scoped(scope, lowered) {
+        Ok(thread) => thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+        Err(_) => work(),
+    })
 }
 
 /// Works through `items` in their order, on this thread and `threads - 1` others.
@@ -133,6 +152,12 @@ mod tests {
         assert_eq!([4, 16, 64, 256].map(|cores| threads(520, 8, cores)), [1, 2, 8, 8]);
         assert_eq!([0, 100, 256, 1 << 20].map(|mib| threads(mib, 1, 32)), [1, 1, 4, MAX_THREADS]);
         assert_eq!([2, 8].map(|pinned_to| threads(2048, 8, pinned_to)), [2, 4]);
+    }
+
+    #[test]
+    fn only_the_work_gives_way_and_not_its_caller() {
+        let before = thread_niceness();
+        assert_eq!([giving_way(thread_niceness), thread_niceness()], [(before + COMPARE_NICENESS).min(19), before]);
     }
 
     #[test]
