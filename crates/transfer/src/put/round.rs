@@ -1,7 +1,8 @@
 //! One round of getting an extent onto its stores, in which each store is tried at most once.
 //!
 //! A delta goes to the holders of its chain. If one of them is away or late, a *stand-in* takes the delta for it, and the
-//! holder keeps its place. A holder is replaced here only if it refuses for good, or if no stand-in can help.
+//! holder keeps its place. A holder is replaced here only if it refuses for good, or if no stand-in can help. Its successor
+//! must copy the chain from stores that are slow already, which slows them further: see `journal/slow-stores.md`.
 
 #[cfg(test)]
 mod tests;
@@ -21,7 +22,7 @@ use super::{
     shortfall::Shortfall,
     takers::{Kept, Taker, Takers},
 };
-use crate::lateness::Margin;
+use crate::lateness::{Margin, doubled};
 
 /// What a store is asked to be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,6 +82,8 @@ pub struct Round<'a> {
     /// How many more stores than needed are asked, and how long all may be silent before another is.
     racers: usize,
     slow_after: Duration,
+    /// Whether that time has passed once. A chain's holders get it twice.
+    has_outwaited_holders: bool,
     /// The stores that are being offered the extent as holders.
     trying: Vec<StoreEntry>,
     failed: BTreeMap<NodeId, (StoreEntry, Error)>,
@@ -93,7 +96,7 @@ pub struct Round<'a> {
     late_at: Option<Instant>,
     /// Whether that time has passed.
     is_late: bool,
-    /// When a stand-in in the absent holder's rack is late. The whole rack may be away.
+    /// When the stand-in is late, if another store could be one. That is sooner in the absent holder's rack, which may be away.
     cover_late_at: Option<Instant>,
 }
 
@@ -109,6 +112,7 @@ impl<'a> Round<'a> {
             open: 0,
             racers: 0,
             slow_after: load.slow_after(outlook),
+            has_outwaited_holders: false,
             trying: Vec::new(),
             failed: BTreeMap::new(),
             raced: Vec::new(),
@@ -158,8 +162,13 @@ impl<'a> Round<'a> {
 
     fn wake(&mut self, outlook: &mut Outlook) {
         if self.deadline().is_none() {
-            (self.racers, self.slow_after) = (self.racers + 1, self.slow_after * 2);
-            self.raced.extend(self.trying.iter().cloned());
+            self.slow_after *= 2;
+            // Once one holder has the delta, a stand-in is all that the round lacks.
+            if self.chain.is_none() || self.takers.holders.is_empty() && self.has_outwaited_holders {
+                self.racers += 1;
+                self.raced.extend(self.trying.iter().cloned());
+            }
+            self.has_outwaited_holders = true;
         } else if self.deadline() == self.late_at {
             (self.late_at, self.is_late) = (None, true);
             self.trying.iter().for_each(|store| outlook.pace.stores.set_late(store.peer.id, true));
@@ -308,10 +317,16 @@ impl<'a> Round<'a> {
             return false;
         };
         let is_beside = |others: &[StoreEntry]| others.iter().any(|it| share_a_rack(&it.place, &store.place));
-        let has_rival =
-            || self.best_store(outlook, &others, absent, |it| fits(it) && it.place != store.place).is_some();
-        let is_in_doubt = is_beside(absent) && !is_beside(present) && has_rival();
-        self.cover_late_at = is_in_doubt.then(|| self.now + self.load.late_after(outlook));
+        let has_rival = |differs: &dyn Fn(&StoreEntry) -> bool| {
+            self.best_store(outlook, &others, absent, |it| fits(it) && differs(it)).is_some()
+        };
+        let is_in_doubt =
+            is_beside(absent) && !is_beside(present) && has_rival(&|it| it.place != store.place);
+        self.cover_late_at = match is_in_doubt {
+            true => Some(self.now + self.load.late_after(outlook)),
+            false => has_rival(&|it| *it != store)
+                .then(|| self.now + doubled(self.slow_after, self.raced.len() as u32)),
+        };
         self.offer(store, Role::StandIn);
         true
     }

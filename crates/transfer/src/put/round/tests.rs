@@ -188,6 +188,32 @@ fn a_stand_in_in_the_absent_holders_rack_is_raced_in_turn() {
 }
 
 #[test]
+fn a_slow_stand_in_is_raced_by_another_and_no_chain_is_copied() {
+    let mut rig = Rig::new(&["a", "b", "c", "d"]);
+    let steps = [
+        (0, Event::Begun, BOTH_HOLDERS),
+        (10, rig.kept(0, Holder, true), "first 0, wake 300"),
+        (300, Event::Woken, "StandIn 2, wake 5300"),
+        (5300, Event::Woken, "StandIn 3, wake 10300"),
+        (10_300, Event::Woken, "wake 20300"),
+        (20_300, Event::Woken, "wake 40300"),
+        (21_000, rig.kept(2, StandIn, true), "stored"),
+    ];
+    assert_eq!(named(&rig.play(true, steps)), (vec![0, 1], Some(2)));
+}
+
+#[test]
+fn two_slow_holders_are_waited_for_twice_before_their_chain_is_copied() {
+    let mut rig = Rig::new(&["a", "b", "c"]);
+    let steps = [
+        (0, Event::Begun, BOTH_HOLDERS),
+        (5000, Event::Woken, "wake 15000"),
+        (15_000, Event::Woken, "Holder 2, wake 35000"),
+    ];
+    rig.play(true, steps);
+}
+
+#[test]
 fn one_copy_is_never_enough() {
     let mut rig = Rig::new(&["a", "b"]);
     let failure = "failed: [\"h0\"] can't store two copies on different hosts: Unavailable";
