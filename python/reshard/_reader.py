@@ -244,20 +244,12 @@ class Staged(Closing):
         left = self._wait_and_leave(timeout)
         return self._native.check(self._reader._arrays, left)
 
-    def _write(self, checked: _native.Checked) -> list[int] | None:
-        """The second step of `apply`, with no network. It returns what `_changed` then gives.
+    def _write(self, checked: _native.Checked) -> None:
+        """The second step of `apply`, with no network.
 
         If it raises, the arrays hold what `Reader.version` says, which is None after a wrong sum.
         """
         checked.write(TRANSFER_TIMEOUT, may_pull=False)
-        return self._changed()
-
-    def _changed(self) -> list[int] | None:
-        """The places of the reader's shards whose arrays the last `apply` has changed, or None for all.
-
-        Before an `apply` it gives what one is expected to change, which saves the time in the pause.
-        """
-        return self._native.changed()
 
     def _preload(self, timeout: float | None) -> None:
         """Bring the patches to the arrays' device, and touch none of their elements."""

@@ -23,7 +23,7 @@ class Engine:
         shards = [Shard(f"w{at}", it, (0, 2048)) for at, it in enumerate(self.weights)]
         self.reader = self.store.reader(model, shards)
         self.reader._set_live()
-        assert self.sync() is None
+        self.sync()
 
     def step(self, changed=(1,)):
         for at in changed:
@@ -35,11 +35,10 @@ class Engine:
             before = [it.copy() for it in self.weights]
             checked = staged._check(None)
             assert checked.may_fail and all(map(np.array_equal, before, self.weights))
-            expected = staged._changed()
             meanwhile()
-            assert staged._write(checked) == expected
+            staged._write(checked)
             assert self.reader.version == staged.version
-        return expected
+        return self.is_exact()
 
     def is_exact(self):
         return all(map(np.array_equal, self.weights, (it[:, 2048:] for it in self.trained)))
@@ -51,7 +50,7 @@ def engine(cluster, model, request):
 
 
 def test_a_write_after_the_check_voids_the_version_until_the_next_sync(engine):
-    assert engine.sync() == [1] and engine.sync(()) == [] and engine.is_exact()
+    assert engine.sync() and engine.sync(())
 
     def spoil():
         engine.weights[1][200, 5] ^= 4
@@ -59,23 +58,22 @@ def test_a_write_after_the_check_voids_the_version_until_the_next_sync(engine):
     with pytest.raises(reshard.Unavailable, match="since they were checked"):
         engine.sync(meanwhile=spoil)
     assert engine.reader.version is None
-    assert engine.sync() is None and engine.is_exact()
-    assert engine.sync((0, 2)) == [0, 2] and engine.is_exact()
+    assert engine.sync()
+    assert engine.sync((0, 2))
 
 
 def test_the_pause_reads_no_unchanged_tensor_and_the_next_check_does(engine):
     def spoil():
         engine.weights[0][0, 0] ^= 4
 
-    assert engine.sync((2,), spoil) == [2] and not engine.is_exact()
-    assert 0 in engine.sync((2,)) and engine.is_exact()
+    assert not engine.sync((2,), spoil)
+    assert engine.sync((2,))
 
 
 def test_overwritten_weights_never_bring_a_mirror(engine):
     for _ in range(3):
         for weight in engine.weights:
             weight[:] = 0
-        engine.sync()
-        assert engine.is_exact()
-    # A mirror would be copied out whole.
-    assert engine.sync() == [1] and engine.is_exact()
+        assert engine.sync()
+    # A mirror would be copied out whole, also over a tensor that hasn't changed.
+    assert not engine.sync(meanwhile=lambda: engine.weights[0].fill(0))

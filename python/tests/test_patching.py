@@ -271,29 +271,3 @@ def test_a_call_that_continues_overtaken_work_keeps_its_timeout(store, model, tr
             trainer.step()
             with pytest.raises(reshard.Timeout):
                 reader.stage(after=0, timeout=0).close()
-
-
-@pytest.mark.parametrize("has_vote", [False, True])
-def test_a_write_tells_which_arrays_it_has_changed(store, model, has_vote):
-    random = np.random.default_rng(0)
-    weights = [random.integers(1 << 14, size=(64, 64), dtype=np.uint16) for _ in range(40)]
-    arrays = [np.zeros((64, 32), np.uint16) for _ in weights]
-    writer = store.writer(model, [Shard(f"w{at}", it) for at, it in enumerate(weights)])
-    reader = store.reader(model, [Shard(f"w{at}", it, (0, 32)) for at, it in enumerate(arrays)])
-
-    def sync():
-        with reader.stage(writer.publish().wait()) as staged:
-            expected = staged._changed()
-            staged._check(None).write(60) if has_vote else staged.apply()
-            assert all(np.array_equal(own, it[:, 32:]) for own, it in zip(arrays, weights, strict=True))
-            return expected, staged._changed()
-
-    assert sync() == (None, None)
-    assert sync() == ([], [])
-    # The last of these lies outside the reader's box.
-    for at, place in [(3, (0, 32)), (17, (63, 63)), (30, (5, 31))]:
-        weights[at][place] ^= 1
-    assert sync() == ([3, 17], [3, 17])
-    arrays[8][0, 0] ^= 1
-    expected, changed = sync()
-    assert expected == [] and (changed is None or 8 in changed)

@@ -54,7 +54,7 @@ pub use diff::{Diff, TensorDiff};
 pub use fleet::{BeingWritten, Listing, ListingOptions, NotApplied, Point, Tracer};
 pub use hold::{Held, Tensor};
 pub use memory::{Device, DeviceMemory, PatchSet, Patched, Pieces, Prior, ViewMemory, Window, WriteError};
-pub use reader::{Changed, Checked, LastRead, Reader, Staged, Writing};
+pub use reader::{Checked, LastRead, Reader, Staged, Writing};
 pub use replica::{Ballot, Move, Vote};
 pub use reshard_base::{Error, ErrorCode, ErrorKind, NodeId, Result};
 pub use reshard_memory::Sharing;

@@ -11,7 +11,7 @@ use reshard_base::{Context, Error, Result, random_u64};
 use rustix::{
     fs::{MemfdFlags, fstatvfs, memfd_create},
     io::Errno,
-    process::{Resource, Rlimit, geteuid, getrlimit, getpriority_process, setpriority_process, setrlimit},
+    process::{Resource, Rlimit, geteuid, getpriority_process, getrlimit, setpriority_process, setrlimit},
     system::uname,
 };
 

@@ -67,10 +67,9 @@ impl Reader {
         };
         let task = AbortOnDropHandle::new(self.handle.process.runtime_for(py, self.bytes)?.spawn(stage));
         let listing = self.listing()?.as_ref().map(Arc::downgrade).unwrap_or_default();
-        Ok(Staged(self.handle.child(
-            "staged version or its reader",
-            Staging { outcome, changed: parking_lot::Mutex::default(), listing, _task: task },
-        )))
+        Ok(Staged(
+            self.handle.child("staged version or its reader", Staging { outcome, listing, _task: task }),
+        ))
     }
 
     /// It does nothing once either is closed.
@@ -166,8 +165,6 @@ impl Reader {
 
 struct Staging {
     outcome: Arc<SetOnce<Result<client::Staged>>>,
-    /// By the last write of the reader's own arrays.
-    changed: parking_lot::Mutex<Option<client::Changed>>,
     listing: Weak<client::Listing>,
     _task: AbortOnDropHandle<()>,
 }
@@ -219,11 +216,8 @@ impl Staged {
                 let (staged, (mut destinations, left)) =
                     (staging.staged().await?, locked.destinations(timeout).await?);
                 let writing = part.map_or(Writing::View, |part| Writing::Part(&part.shards));
-                let changed = staged.write(writing, &mut *destinations, left, || note(None)).await?;
+                staged.write(writing, &mut *destinations, left, || note(None)).await?;
                 note(Some(staged.version().number));
-                if part.is_none() {
-                    *staging.changed.lock() = Some(changed);
-                }
                 Ok(())
             })?;
             written.check_unmoved(&owners).inspect_err(|_| note(None))
@@ -253,14 +247,6 @@ impl Staged {
     /// Has `own` take the patches ahead, if they are on a device. It touches none of their elements.
     fn preload(&self, py: Python<'_>, own: &Arrays, timeout: f64) -> PyResult<()> {
         self.0.call(py, async |staging| own.preload(staging.staged().await?, timeout).await)
-    }
-
-    /// The places of the shards that the last write has changed, or `None` for all. Before one, those that it is expected to.
-    fn changed(&self, py: Python<'_>) -> PyResult<Option<Vec<u32>>> {
-        self.0.call(py, async |staging| {
-            let (staged, written) = (staging.staged().await?, staging.changed.lock().clone());
-            Ok(written.unwrap_or_else(|| staged.changes()).shards().map(<[u32]>::to_vec))
-        })
     }
 
     /// The bytes that have come for it so far.
@@ -337,11 +323,10 @@ impl Checked {
                     own.note_filled(version);
                 };
                 let (destinations, on_torn) = (&mut *destinations, || note(None));
-                let changed = match may_pull {
+                match may_pull {
                     true => staged.write(Writing::Checked(checked), destinations, left, on_torn).await?,
                     false => checked.write_and_tell(destinations, on_torn)?,
                 };
-                *staging.changed.lock() = Some(changed);
                 note(Some(staged.version().number));
                 Ok(())
             })?;

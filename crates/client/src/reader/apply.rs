@@ -8,7 +8,6 @@ use reshard_plan::Shard;
 use tokio::time::{Instant, sleep};
 
 use super::{
-    changed::Changed,
     source::PIECES_PATIENCE,
     stage::Route,
     staged::Staged,
@@ -45,25 +44,21 @@ impl<'a> Apply<'a> {
         }
     }
 
-    /// Writes what was prepared, if anything. It gives `None` if more must be prepared.
-    pub fn write(
-        &mut self,
-        checked: Option<Checked>,
-        destinations: &mut dyn ViewMemory,
-    ) -> Result<Option<Changed>> {
-        let Some(checked) = checked else { return Ok(None) };
+    /// Writes what was prepared, if anything. It is false if more must be prepared.
+    pub fn write(&mut self, checked: Option<Checked>, destinations: &mut dyn ViewMemory) -> Result<bool> {
+        let Some(checked) = checked else { return Ok(false) };
         let written = checked.try_write(destinations)?;
         if written.is_torn() && !std::mem::replace(&mut self.is_torn, true) {
             self.staged.give_way(false);
             (self.on_torn)();
         }
         match written {
-            Written::All(changed) => return Ok(Some(if self.is_torn { Changed::ALL } else { changed })),
+            Written::All => return Ok(true),
             Written::Failed(error) => return Err(error),
             Written::Unfinished(rest) => self.rest = Some(rest),
             Written::Lacking { .. } => {}
         }
-        Ok(None)
+        Ok(false)
     }
 
     /// Prepares and writes until the destinations have the version.
@@ -72,7 +67,7 @@ impl<'a> Apply<'a> {
         route: Route<'_>,
         destinations: &mut dyn ViewMemory,
         timeout: Duration,
-    ) -> Result<Changed> {
+    ) -> Result<()> {
         let (began, mut is_first) = (Instant::now(), true);
         loop {
             let checked = if self.rest.is_some() {
@@ -88,8 +83,8 @@ impl<'a> Apply<'a> {
                 let prepared = tokio::time::timeout(timeout.saturating_sub(began.elapsed()), prepare).await;
                 prepared.map_err(|_| self.staged.timed_out(route, timeout))??
             };
-            if let Some(changed) = self.write(Some(checked), destinations)? {
-                return Ok(changed);
+            if self.write(Some(checked), destinations)? {
+                return Ok(());
             }
         }
     }

@@ -143,12 +143,6 @@ impl Standing {
         self.begin_write().inspect(|write| write.leaves(version));
     }
 
-    /// Whether the arrays are live weights without a version, so that nothing computed from them can be trusted.
-    pub fn is_live_and_void(&self) -> bool {
-        let notes = self.notes();
-        notes.is_live && notes.version.is_none()
-    }
-
     pub fn sharing_of(&self, memory: &dyn ViewMemory) -> Sharing {
         if self.notes().has_private_arrays { Sharing::Private } else { memory.sharing() }
     }

@@ -18,7 +18,6 @@ mod assume;
 mod base;
 mod buffer;
 mod by_node;
-mod changed;
 mod decide;
 mod hold;
 mod jobs;
@@ -58,7 +57,6 @@ use self::{
     task::Mailbox,
 };
 pub use self::{
-    changed::Changed,
     last_read::LastRead,
     staged::{Staged, Writing},
     write::Checked,

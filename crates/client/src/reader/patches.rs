@@ -1,6 +1,6 @@
 //! The changes that lead from one state of the view to another.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use reshard_base::{Checksum, Error, Hash, Result};
@@ -20,7 +20,6 @@ pub(super) struct Patches {
     pub set: Arc<PatchSet>,
     /// The checksum that each patch had before it was verified.
     checksums: Vec<u64>,
-    shards: OnceLock<Vec<u32>>,
 }
 
 /// Patches as they arrived, perhaps before the commit. Each has the digest that it is said to lead to, and the sum that
@@ -146,13 +145,7 @@ impl Draft {
             pieces: self.pieces,
             lists: self.lists,
         };
-        Some(Patches {
-            base: self.base,
-            target,
-            set: Arc::new(set),
-            checksums: self.checksums,
-            shards: OnceLock::new(),
-        })
+        Some(Patches { base: self.base, target, set: Arc::new(set), checksums: self.checksums })
     }
 }
 
@@ -175,25 +168,6 @@ impl Patches {
         let threads = bound.threads.for_reading(pieces.iter().map(|patch| patch.bytes() as usize).sum());
         let found = threads.map(pieces.len(), |piece| checksum_of(&pieces[piece]));
         (0..pieces.len()).filter(|&piece| found[piece] != self.checksums[piece]).collect()
-    }
-
-    /// The shards that they change, in arrays that can be patched.
-    pub fn shards(&self, bound: &Bound) -> &[u32] {
-        self.shards.get_or_init(|| {
-            let (plan, pieces) = (bound.pieces(), &self.set.pieces);
-            let of_piece = |piece: usize| match &pieces[piece] {
-                Patch::Whole(_) => Vec::from_iter(plan.shards(piece)),
-                // A cut may have been damaged since it was verified.
-                Patch::Cuts(_) => Vec::from_iter(self.set.cuts(piece).flat_map(|cut| {
-                    plan.shards_changed(piece, cut).unwrap_or_else(|_| plan.shards(piece).collect())
-                })),
-            };
-            let threads = bound.threads.for_patches(pieces.iter().map(Patch::bytes).sum());
-            let mut shards = threads.map(pieces.len(), of_piece).concat();
-            shards.sort_unstable();
-            shards.dedup();
-            shards
-        })
     }
 
     /// A draft of the same patches, in which some can be replaced.

@@ -18,7 +18,6 @@ use super::{
     apply::Apply,
     aside::Aside,
     base::Standing,
-    changed::Changed,
     jobs::Jobs,
     patches::Patches,
     prepare::{Goal, Preparation},
@@ -148,7 +147,7 @@ impl Staged {
     /// were when it returns. It needs no network, and passes over the arrays once where a check and a write do twice.
     pub fn try_patch(&self, destinations: &mut dyn ViewMemory) -> Result<bool> {
         let _pause = self.stage().meter.pause();
-        Ok(Apply::new(self, None, &|| {}).write(self.unchecked(destinations), destinations)?.is_some())
+        Apply::new(self, None, &|| {}).write(self.unchecked(destinations), destinations)
     }
 
     /// Hands the patches to memory that can [take them ahead](ViewMemory::preload), so that the pause has less to do.
@@ -164,12 +163,6 @@ impl Staged {
         if let Supply::Patches(patches) = self.stage().progress().supply {
             destinations.unload(&patches.set);
         }
-    }
-
-    /// What [`Self::write`] will change, unless it finds the arrays lacking. Asking this before a pause saves the time there.
-    pub fn changes(&self) -> Changed {
-        let in_place = self.in_place().filter(|_| !self.standing().is_live_and_void());
-        in_place.map_or(Changed::ALL, |(patches, _)| Changed::by(&self.stage().hold.bound, &patches))
     }
 
     /// Whether the destinations hold this version, which takes a pass over them. It is `None` if the reader doesn't know
@@ -208,11 +201,7 @@ impl Staged {
     /// The first step of [`Self::apply`], after which the ranks of a replica can vote. It reads the arrays, on the
     /// calling thread, and leaves them as they are. If they aren't as the reader left them, it pulls what they lack.
     pub async fn check(&self, destinations: &dyn ViewMemory, timeout: Duration) -> Result<Checked> {
-        let checked = self.check_for(|| self.goal(None, destinations), timeout).await?;
-        if self.standing().habits().is_live {
-            self.changes().shards();
-        }
-        Ok(checked)
+        self.check_for(|| self.goal(None, destinations), timeout).await
     }
 
     /// The first step of [`Self::copy`].
@@ -226,7 +215,7 @@ impl Staged {
         checked.map_err(|_| self.timed_out(route, timeout))?.map(Checked::for_later)
     }
 
-    /// Fills the destinations, on the calling thread, and pulls whatever they turn out to lack. It tells which it has changed.
+    /// Fills the destinations, on the calling thread, and pulls whatever they turn out to lack.
     ///
     /// If a spill file fails in mid-write, it calls `on_torn`, and then outlasts `timeout` until a store has given the rest.
     ///
@@ -238,7 +227,7 @@ impl Staged {
         destinations: &mut dyn ViewMemory,
         timeout: Duration,
         on_torn: impl Fn() + Sync,
-    ) -> Result<Changed> {
+    ) -> Result<()> {
         let _pause = self.stage().meter.pause();
         let (part, checked) = match writing {
             Writing::View => (None, self.unchecked(destinations)),
@@ -247,8 +236,8 @@ impl Staged {
         };
         let mut apply = Apply::new(self, part, &on_torn);
         match apply.write(checked, destinations)? {
-            Some(changed) => Ok(changed),
-            None => apply.finish(self.route(), destinations, timeout).await,
+            true => Ok(()),
+            false => apply.finish(self.route(), destinations, timeout).await,
         }
     }
 
@@ -256,13 +245,13 @@ impl Staged {
         let (_pause, mut apply) = (self.stage().meter.pause(), Apply::new(self, part, &|| {}));
         let checked =
             Preparation::new(self.standing(), self.stage(), self.goal(part, destinations)?).assess()?.ok();
-        if apply.write(checked, destinations)?.is_some() {
+        if apply.write(checked, destinations)? {
             return Ok(());
         }
         let left = self.aside.lock().take();
         let aside = left.map_or_else(|| Aside::new(&self.jobs.source), Ok)?;
         let route = Route { source: &aside.source, runner: Runner::Aside };
-        let outcome = aside.run(async { apply.finish(route, destinations, self.timeout).await.map(drop) });
+        let outcome = aside.run(async { apply.finish(route, destinations, self.timeout).await });
         if outcome.is_err() {
             *self.aside.lock() = Some(aside);
         }

@@ -8,7 +8,6 @@ use reshard_plan::{ApplyPlan, Destinations, Sum, View};
 
 use super::{
     base::{Base, Left, Standing},
-    changed::Changed,
     mirror::Mirror,
     patches::Patches,
     plans::Bound,
@@ -55,7 +54,7 @@ pub(super) enum Way {
 
 /// How a write ended.
 pub(super) enum Written {
-    All(Changed),
+    All,
     /// Something is lacking after all, which another check will pull.
     Lacking {
         is_torn: bool,
@@ -104,9 +103,9 @@ impl Written {
         matches!(self, Self::Lacking { is_torn: true } | Self::Unfinished(_) | Self::Failed(_))
     }
 
-    fn into_result(self) -> Result<Changed> {
+    fn into_result(self) -> Result<()> {
         match self {
-            Self::All(changed) => Ok(changed),
+            Self::All => Ok(()),
             Self::Lacking { .. } => Err(Error::unavailable(format!("{CHANGED}; apply the version again"))),
             Self::Unfinished(_) => {
                 Err(Error::unavailable(format!("{SPILL_FAILED}; apply the version again")))
@@ -155,15 +154,11 @@ impl Checked {
     /// [`Reader::version`](crate::Reader::version) is `None`. [`Staged::write`](crate::Staged::write) instead pulls
     /// what is lacking, and finishes.
     pub fn write(self, destinations: &mut dyn ViewMemory) -> Result<()> {
-        self.write_and_tell(destinations, || {}).map(drop)
+        self.write_and_tell(destinations, || {})
     }
 
-    /// [`Self::write`], which tells which arrays it has changed. It calls `on_torn` if it leaves them with no version.
-    pub fn write_and_tell(
-        self,
-        destinations: &mut dyn ViewMemory,
-        on_torn: impl FnOnce(),
-    ) -> Result<Changed> {
+    /// [`Self::write`], which calls `on_torn` if it leaves them with no version.
+    pub fn write_and_tell(self, destinations: &mut dyn ViewMemory, on_torn: impl FnOnce()) -> Result<()> {
         let _pause = self.stage.meter.pause();
         let written = self.try_write(destinations)?;
         if written.is_torn() {
@@ -221,7 +216,7 @@ impl Checked {
     /// The memory `is_as_found` if no read of this process has written it since the check.
     fn fill(&self, memory: &mut dyn ViewMemory, is_as_found: bool) -> Result<Written, WriteError> {
         match &self.way {
-            Way::Nothing(view) => Ok(memory.fits(view).map(|()| Written::All(Changed::ALL))?),
+            Way::Nothing(view) => Ok(memory.fits(view).map(|()| Written::All)?),
             Way::Patch(patches, found) => self.patch(patches, found.as_ref(), is_as_found, memory),
             Way::FromWhole { whole, view, pieces, apply } => {
                 self.copy(whole, (view, pieces.as_deref()), apply, memory)
@@ -269,11 +264,11 @@ impl Checked {
     }
 
     fn note(&self, written: &Written, memory: &dyn ViewMemory) {
-        if matches!(written, Written::All(_)) && !self.is_empty {
+        if matches!(written, Written::All) && !self.is_empty {
             self.standing.notes().last_read = Some(self.stage.meter.clone());
         }
         match (written, self.sharing, &self.way) {
-            (Written::All(_), Some(sharing), _) => {
+            (Written::All, Some(sharing), _) => {
                 if sharing == Sharing::Private {
                     self.standing.notes().left_in_shared = None;
                 } else if self.bound().array_pieces().is_none() {
@@ -285,7 +280,7 @@ impl Checked {
                 self.standing.set_version(Some(self.stage.hold.version.number));
                 self.stage.forget_progress();
             }
-            (Written::All(_), None, Way::FromMirror { mirror, .. }) => {
+            (Written::All, None, Way::FromMirror { mirror, .. }) => {
                 self.stage.notes().mirror = Some(mirror.clone());
                 self.stage.forget_progress();
             }
@@ -304,7 +299,7 @@ impl Checked {
         let pieces = self.bound().array_pieces().expect("the arrays were checked by this plan");
         // Other arrays than those that were checked may be mapped in another way.
         let sharing = self.sharing.filter(|_| is_as_found || found.is_none());
-        let (is_live, is_void) = (self.standing.habits().is_live, self.standing.is_live_and_void());
+        let is_live = self.standing.habits().is_live;
         // The one pass writes before it knows the sum, and arrays that have the version already should only be read.
         let is_repeated =
             found.is_none() && self.standing.base().is_some_and(|it| it.contents == patches.target.contents);
@@ -330,7 +325,7 @@ impl Checked {
         }
         self.note_left(&patches.target.sums);
         self.standing.note_written(patches.target.clone(), self.was_overwritten);
-        Ok(Written::All(if is_void { Changed::ALL } else { Changed::by(&self.stage.hold.bound, patches) }))
+        Ok(Written::All)
     }
 
     /// Copies a whole version, and notes its sums if the next one can be patched into the arrays.
@@ -359,7 +354,7 @@ impl Checked {
         if !missing.is_empty() {
             return Ok(self.settle(Rest::new(whole.clone(), view.clone(), missing, staged_sums), arrays));
         }
-        let Some(summed) = summed else { return Ok(Written::All(Changed::ALL)) };
+        let Some(summed) = summed else { return Ok(Written::All) };
         let sums =
             sums.or(staged_sums).map_or_else(|| arrays.sum(summed, None), Ok).map_err(WriteError::torn)?;
         Ok(self.conclude_copy(whole, sums, arrays))
@@ -386,7 +381,7 @@ impl Checked {
         if self.sharing.is_some() && matches!(*base, Base::Arrays(_)) {
             *base = Base::Nowhere;
         }
-        Written::All(Changed::ALL)
+        Written::All
     }
 
     fn conclude_copy(&self, whole: &Whole, sums: Vec<Sum>, arrays: &dyn ViewMemory) -> Written {
@@ -406,7 +401,7 @@ impl Checked {
         match pieces.map(|pieces| arrays.sum(pieces, None)) {
             Some(Ok(found)) if found != expected => Written::Failed(Error::invalid(CONTRADICTORY)),
             Some(Err(error)) => Written::Failed(error),
-            _ => Written::All(Changed::ALL),
+            _ => Written::All,
         }
     }
 }

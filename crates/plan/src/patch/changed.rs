@@ -1,14 +1,10 @@
-//! Which arrays a piece's patch changes.
+//! Which of a piece's boxes its patch changes.
 
 use std::ops::Range;
 
 use reshard_base::Result;
 
-use super::{
-    PatchPlan,
-    parts::Part,
-    scratch::{Scratch, with_scratch},
-};
+use super::parts::Part;
 use crate::{
     Placed, Stencil,
     changes::{Decoded, SectionCodec},
@@ -45,27 +41,6 @@ impl<'a> Touched<'a> {
             Self::Listed(list) => list.changes(bytes()),
             Self::Decoded(changes, stencil) => has_change(changes, stencil, bytes()),
         }
-    }
-}
-
-impl PatchPlan {
-    /// The shards that hold some of a piece, in a plan for arrays. One may come several times.
-    pub fn shards(&self, piece: usize) -> impl Iterator<Item = u32> {
-        let parts = self.pieces[piece].parts.iter();
-        parts.flat_map(|part| &self.holders[part.holders.clone()]).map(|holder| holder.shard)
-    }
-
-    /// Those of them that a cut changes. Shards of one tensor whose rows lie between each other's count together.
-    pub fn shards_changed(&self, piece: usize, cut: (&[u8], Option<&Placed>)) -> Result<Vec<u32>> {
-        with_scratch(|Scratch { codec, changes, .. }| {
-            let (touched, mut shards) = (Touched::by(codec, cut, self.stencil(piece), changes)?, Vec::new());
-            for part in &self.pieces[piece].parts {
-                let boxes = self.holders[part.holders.clone()].iter().enumerate();
-                let changed = boxes.filter(|(number, _)| touched.includes(part, *number..number + 1));
-                shards.extend(changed.map(|(_, holder)| holder.shard));
-            }
-            Ok(shards)
-        })
     }
 }
 

@@ -109,7 +109,14 @@ fn the_shards_that_a_cut_changes_are_exactly_those_whose_bytes_differ() {
             .patch(&cut);
         let differing =
             Vec::from_iter((0..30).filter(|&at| arrays[at as usize].iter().any(|byte| *byte != 0)));
-        let mut changed = plan.shards_changed(0, (&cut, None)).unwrap();
+        let mut changed = with_scratch(|Scratch { codec, changes, .. }| {
+            let touched = changed::Touched::by(codec, (&cut, None), plan.stencil(0), changes).unwrap();
+            let boxes = plan.pieces[0].parts.iter().flat_map(|part| {
+                let boxes = plan.holders[part.holders.clone()].iter().enumerate();
+                boxes.filter(move |(number, _)| touched.includes(part, *number..number + 1))
+            });
+            Vec::from_iter(boxes.map(|(_, holder)| holder.shard))
+        });
         changed.sort_unstable();
         assert_eq!(changed, differing);
         depths.push(with_scratch(|scratch| scratch.changes.layers().len()));

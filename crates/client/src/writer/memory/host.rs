@@ -157,7 +157,10 @@ mod tests {
     #[test]
     fn only_the_work_gives_way_and_not_its_caller() {
         let before = thread_niceness();
-        assert_eq!([giving_way(thread_niceness), thread_niceness()], [(before + COMPARE_NICENESS).min(19), before]);
+        assert_eq!(
+            [giving_way(thread_niceness), thread_niceness()],
+            [(before + COMPARE_NICENESS).min(19), before]
+        );
     }
 
     #[test]
