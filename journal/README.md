@@ -133,6 +133,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [a-force-stops-the-archives](a-force-stops-the-archives.md) | After a force, an archive goes on only at an operator's word, in a new series and from a new version. | |
 | [giving-way](giving-way.md) | Repair pauses in mid-extent while a sync is in flight. | |
 | [slow-disks](slow-disks.md) | A store times its own disk, and refuses work while that is slow. | |
+| [slow-stores](slow-stores.md) | A slow stand-in is raced by another, and no chain is copied for it. | |
 
 ## The catalog and its voters
 
@@ -290,6 +291,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [timing-the-fleet](timing-the-fleet.md) | vLLM, FP8, adapters and SGLang beside their own reloads, and reshard beside three other systems. | |
 | [work-for-each-change](work-for-each-change.md) | The writer derives old checksums and asks for memory ahead, and a store checks deltas within its cache. | The [fused loop](fused-writer.md) reads the old checksums again. |
 | [fused-writer](fused-writer.md) | One loop copies, compares, checksums and sums a tile, and a sparse section is finished in the first-level cache. | |
+| [early-announcements](early-announcements.md) | A long compare gives way to its deltas, the leader goes first, and a hold repeats no announcement. | |
 | [diverged-steps](diverged-steps.md) | A `Publisher` refuses a NaN or a new infinity, and asks the newest version where it has no old bytes. | |
 | [walking-wide-runs](walking-wide-runs.md) | The cutter walks through runs that have several changes, with no index. | |
 | [what-the-rules-cost](what-the-rules-cost.md) | What the eight rules, the tagged wire and the moves cost together | |
