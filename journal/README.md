@@ -221,6 +221,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [trl-and-verl](trl-and-verl.md) | Each adapter is a subclass that chooses reshard's engine for vLLM. | |
 | [following](following.md) | A follower in Rust drives three routes that every engine's plugin serves, and the leader leases turns. | |
 | [ready-on-evidence](ready-on-evidence.md) | A follower judges its replica by the history in the catalog, and silent ranks lose their turn and their readiness. | |
+| [least-step](least-step.md) | The step travels with each label, and each part of an answer is checked against a request's least step. | |
 | [engine-token](engine-token.md) | An engine takes updates only from holders of its token, which by default is in a private file. | |
 
 ## Operating
@@ -228,6 +229,8 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | Entry | Decision | Since then |
 |---|---|---|
 | [observability](observability.md) | Reports of slow hosts ride on heartbeats. | |
+| [naming-by-step](naming-by-step.md) | `step:60` names a version, and the catalog resolves it. | |
+| [diff](diff.md) | A diff adds up the steps of uncut deltas, and otherwise reads both versions in batches. | |
 | [what-a-read-costs](what-a-read-costs.md) | Each reader counts the bytes that reach its view. | |
 | [unknown-is-not-sound](unknown-is-not-sound.md) | The status has a third state, for a copy that no store has reported. | |
 | [a-jobs-end](a-jobs-end.md) | A job's nodes end only at the job's word, and its folders go only once it is archived. | |

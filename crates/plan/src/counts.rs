@@ -85,12 +85,14 @@ impl ChangeCounts {
             Vec::from_iter(deltas.iter().map(|it| it.changed_chunks().zip(it.by_chunk()).peekable()));
         let mut lists = Vec::from_iter(deltas.iter().map(|_| Changes::default()));
         // The lanes' net steps, by byte offset in the chunk. No lane has over 32 bits, so these are exact. Counting clears them.
-        let mut steps = vec![0u32; CHUNK_BYTES.min(len)];
+        // A lone delta names only the lanes that differ, and needs none.
+        let mut steps = (deltas.len() > 1).then(|| vec![0u32; CHUNK_BYTES.min(len)]);
         while let Some(start) = chunks.iter_mut().filter_map(|rest| Some(rest.peek()?.0.start)).min() {
             for (rest, list) in chunks.iter_mut().zip(&mut lists) {
                 list.clear();
                 rest.next_if(|(bytes, _)| bytes.start == start)
                     .map_or(Ok(()), |(_, chunk)| chunk.decode(list))?;
+                let Some(steps) = &mut steps else { continue };
                 for (at, step) in list.indices.iter().zip(&list.steps) {
                     let net = &mut steps[*at as usize - start];
                     *net = net.wrapping_add(*step as u32);
@@ -99,14 +101,16 @@ impl ChangeCounts {
             for Span { bytes, dtype, count } in self.spans(extent, start..len.min(start + CHUNK_BYTES)) {
                 for list in &lists {
                     let place = |byte| list.indices.partition_point(|at| (*at as usize) < byte);
-                    let lanes = list.indices[place(bytes.start)..place(bytes.end)]
-                        .iter()
-                        .map(|at| *at as usize - start);
-                    let changed = match dtype.size() {
-                        8 => lanes
-                            .filter(|at| take(&mut steps[at & !4]) | take(&mut steps[at | 4]) != 0)
-                            .count(),
-                        _ => lanes.filter(|at| take(&mut steps[*at]) != 0).count(),
+                    let own = &list.indices[place(bytes.start)..place(bytes.end)];
+                    let lanes = own.iter().map(|at| *at as usize - start);
+                    // An element of 8 bytes has two lanes.
+                    let changed = match (&mut steps, dtype.size()) {
+                        (None, 8) => own.chunk_by(|one, next| one / 8 == next / 8).count(),
+                        (None, _) => own.len(),
+                        (Some(net), 8) => {
+                            lanes.filter(|at| take(&mut net[at & !4]) | take(&mut net[at | 4]) != 0).count()
+                        }
+                        (Some(net), _) => lanes.filter(|at| take(&mut net[*at]) != 0).count(),
                     };
                     count.fetch_add(changed as u64, Relaxed);
                 }

@@ -57,7 +57,7 @@ class Labelling:
         await self._send(message)
 
     def _with_steps(self) -> bytes:
-        if not (steps := self._steps):
+        if not ((steps := self._steps) and OWN_SPANS.search(self._unsent)):
             return self._unsent
 
         def name_step(span: re.Match[bytes]) -> bytes:
@@ -67,7 +67,11 @@ class Labelling:
         return OWN_SPANS.sub(lambda spans: OWN_SPAN.sub(name_step, spans[0]), self._unsent)
 
     def _whole_lines(self, is_last: bool) -> bytes:
-        lines, labels = self._with_steps().split(b"\n"), self._labels()
+        text, labels = self._with_steps(), self._labels()
+        if not labels and text.endswith(b"\n"):
+            self._unsent = b""
+            return text
+        lines = text.split(b"\n")
         if not is_last:
             self._unsent, lines[-1] = lines[-1], b""
         return b"\n".join(_labelled(it, labels) if it.startswith((b"{", b"data: {")) else it for it in lines)

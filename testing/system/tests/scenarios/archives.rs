@@ -322,7 +322,8 @@ async fn format_1_is_restored_and_no_damaged_object_gives_a_version() {
             seen.lock().unwrap().insert((request.target.clone(), request.header("range").is_some()));
         if is_first && !request.target.contains('?') { Fault::Damage } else { Fault::None }
     });
-    restore(&rig, &["--pin", "start"]).ok();
+    restore(&rig, &["--version", "step:3"]).fails(NotFound, &["no version with step 3"]);
+    restore(&rig, &["--pin", "start", "--version", "step:30"]).ok();
     rig.check(3, &golden(3)).await;
     let shown = run(&rig, &["show", MODEL, "start", "--json"]).json();
     let fields = ["step", "meta", "run", "files", "world_size"].map(|field| &shown[field]);

@@ -25,7 +25,7 @@ fn a_team_runs_every_command_on_its_own_models_and_none_on_anothers() {
     cluster.run(&["import", OTHER, "in.safetensors", "--pin", "first"]).ok();
     let [reader, writer, admin] =
         ["reader", "writer", "admin"].map(|role| issue(&cluster, role, "team-a/*,shared"));
-    let commands = |model| -> [(&str, Vec<&str>); 11] {
+    let commands = |model| -> [(&str, Vec<&str>); 12] {
         [
             (&writer, vec!["configure", model, "--retain", "3"]),
             (&writer, vec!["import", model, "in.safetensors", "--pin", "first"]),
@@ -34,6 +34,7 @@ fn a_team_runs_every_command_on_its_own_models_and_none_on_anothers() {
             (&writer, vec!["unpin", model, "first"]),
             (&reader, vec!["ls", model]),
             (&reader, vec!["show", model]),
+            (&reader, vec!["diff", model, "1", "2"]),
             (&reader, vec!["configure", model]),
             (&reader, vec!["export", model, "out.safetensors"]),
             (&admin, vec!["unpin", model, "prod"]),
