@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import os
 import time
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Awaitable
@@ -17,6 +18,7 @@ from ._engines import access, least_step, progress
 from ._engines.asgi import App, Receive, Scope, Send, body_of, fields_of, reply, route_of
 from ._engines.readiness import Loaded, Note, Readiness, is_hung
 from ._engines.shared import SharedQuestion
+from ._engines.starting import STARTS_EMPTY
 from ._errors import Conflict, Timeout
 from ._following import Running
 
@@ -120,6 +122,8 @@ class Followed(ABC):
 
     def __init__(self, app: App, optional: bool = False) -> None:
         self._app, self._readiness = app, Readiness(optional)
+        #: Whether the engine still has the random weights of `--load-format reshard`.
+        self._is_empty = STARTS_EMPTY in os.environ
         self._staged: Update | None = None
         self._updating = asyncio.Lock()
         self._renaming = SharedQuestion[None]()
@@ -228,7 +232,9 @@ class Followed(ABC):
         headers = dict(scope["headers"])
         if least_step.HEADER.encode() in headers and not self._checks_steps:
             return "this engine's adapter can't tell an answer's step, so leave X-Reshard-Min-Step out"
-        if NEEDS_VERSION.encode() not in headers or self._readiness.has_a_version():
+        self._is_empty &= not self._readiness.has_a_version()
+        needs = NEEDS_VERSION.encode() in headers or (self._is_empty and scope["method"] == "POST")
+        if not needs or self._readiness.has_a_version():
             return None
         # Another process may have loaded one.
         await self._readiness.look(self.engine(scope), STATUS_WAITS_S)

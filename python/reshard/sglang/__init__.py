@@ -18,8 +18,9 @@ def register() -> None:
     from sglang.srt.managers.io_struct import hook_custom_types
     from sglang.srt.plugins.hook_registry import HookRegistry, HookType
 
-    from . import _calls, _labels, _openai, _pauses, _running, _scheduler, _serving
+    from . import _calls, _labels, _openai, _pauses, _running, _scheduler, _serving, _starting
 
+    _starting.extend_command()
     hook_custom_types(_calls.ReshardCall, _calls.ReshardReports)
     hook: Callable[..., object]
     for method, hook, kind in (

@@ -41,6 +41,7 @@ class Served:
         known: Tensors that are known to be the model's: its checkpoint's, or else those of the first load.
         settings: What a version's config must agree with.
         is_void: Whether the model holds no weights, so that a version may leave out none as frozen.
+        is_random: Whether it still has those of a dummy start.
         may_learn: Whether a map could follow its loads.
         backoff: When it next learns one.
     """
@@ -49,7 +50,7 @@ class Served:
         config, self.runner = runner.model_config, runner
         self.known = forms_in(config.model_path, config.revision)
         self.settings = Settings(config.hf_config, config.model_path, config.revision)
-        self.is_void = self._is_random = runner.load_config.load_format == "dummy"
+        self.is_void = self.is_random = runner.load_config.load_format == "dummy"
         self.may_learn, self.backoff = not _moves_weights(), Backoff()
 
     def obstacle(self) -> str | None:
@@ -68,7 +69,7 @@ class Served:
 
     def has_loaded(self, forms: Mapping[str, Form]) -> None:
         self.known = self.known or dict(forms)
-        self.is_void = self._is_random = False
+        self.is_void = self.is_random = False
 
     def rehearse(self, info: reshard.Info) -> Rehearsed:
         """What the loaders do with a version. One that doesn't fit raises `InvalidArgument`."""
@@ -124,7 +125,7 @@ class Served:
         if tensor is None or (name.endswith(CACHE_SCALES) and bool((tensor == 1).all())):
             return False
         is_matrix = tensor.ndim > 1 and name.endswith("weight")
-        return is_matrix or ((self._is_random or not self.known) and tensor.is_floating_point())
+        return is_matrix or ((self.is_random or not self.known) and tensor.is_floating_point())
 
     def _unpadded(self, name: str, size: int) -> int:
         """The bytes of a tensor, less the rows that pad a vocabulary."""

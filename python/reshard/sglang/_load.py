@@ -109,20 +109,24 @@ class Load:
 
     def reload_and_learn(self, info: reshard.Info) -> None:
         """Each rank learns by itself, since a pipeline's stages get their calls one after the other."""
-        runner = self._served.runner
         self.reload()
         with self._writing():
-            self.map = live.learn(
-                self._drafts.beside(runner.model),
-                info,
-                self._buffers,
-                self._update,
-                self.reload,
-                logger,
-                of_all_ranks=lambda it: [it],
-                in_place=runner.device == "cpu",
-            )
-        self.may_learn = self.map is not None
+            self.learn(info)
+
+    def learn(self, info: reshard.Info, ahead: reshard.Held | None = None) -> None:
+        runner = self._served.runner
+        self.map = live.learn(
+            self._drafts.beside(runner.model),
+            info,
+            self._buffers,
+            self._update,
+            self.reload,
+            logger,
+            of_all_ranks=lambda it: [it],
+            in_place=runner.device == "cpu",
+            ahead=ahead,
+        )
+        self.may_learn = self.map is not None or ahead is not None
         if self.map is not None and self.is_in_place:
             if self._head:
                 self._head.go_beside(self.map.shards)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import threading
 import time
@@ -31,6 +32,7 @@ from ._running import Requests
 
 #: A load whose pause lasts this long may have lost its HTTP process, and only another load would end it.
 ABANDONED_S = 30.0
+OVERTAKEN = "another update has come between the steps of this one"
 
 
 class Rank:
@@ -55,6 +57,8 @@ class Rank:
         self._planned: tuple[reshard.Info, Load] | None = None
         #: Whether the engine has changed its weights since the last load. If it always does, no map pays.
         self._was_disturbed = False
+        #: The version that `learn_ahead` is for.
+        self._ahead: reshard.Held | None = None
         #: The version that the follower has ready.
         self._staged: reshard.Info | None = None
 
@@ -96,19 +100,41 @@ class Rank:
         self._planned = info, load
         return hex(load.spare)
 
-    def fetch(self, fields: list[Any], spare: str) -> Steps[int]:
-        """Bring the version to the buffers, unless no rank uses some tensor. Return the bytes pulled."""
-        update = Update(*fields)
-        if self._planned is None or self._session is None or not _is(self._planned[0], update):
-            raise reshard.Conflict("another update has come between the steps of this one")
-        info, load = self._planned
+    def prepare(self, fields: list[Any], spare: str) -> Steps[bool]:
+        """Keep the plan, unless no rank uses some tensor. Return whether `learn_ahead` has anything to do."""
+        update, self._ahead = Update(*fields), None
+        store, info, load = self._plan_of(update)
         load.refuse_spare(int(spare, 16), info.version)
+        if load is self._load:
+            return False
+        yield from self._drop_load()
+        yield from aside(load.make_buffers)
+        self._load = load
+        if self._served.is_random and self._served.may_learn and update.assume is None:
+            self._ahead = yield from aside(
+                lambda: store.lease(update.model, info.version, timeout=update.timeout)
+            )
+        return self._ahead is not None
+
+    def learn_ahead(self) -> None:
+        """For an engine that has never had weights, so that its first version goes straight into place."""
+        held, self._ahead = self._ahead, None
+        with held or contextlib.nullcontext():
+            if held and self._load and self._served.is_random and not self._was_disturbed:
+                self._scheduler.wait_for_launched_forward()
+                self._load.learn(held.info, held)
+
+    def fetch(self, fields: list[Any]) -> Steps[int]:
+        """Stage the version, and return the bytes pulled."""
+        store, info, load = self._plan_of(update := Update(*fields))
         if load is not self._load:
-            yield from self._drop_load()
-            self._load = load
-        store = self._session[1]
-        if self._follower is None:
-            yield from aside(load.make_buffers)
+            raise reshard.Conflict(OVERTAKEN)
+        if self._follower is None and load.is_in_place:
+            opens = functools.partial(store._unlisted_reader, update.model, load.shards)
+            self._follower = LiveFollower(
+                opens, info, "nothing", logger, self._look_ahead(), is_written=False
+            )
+        elif self._follower is None:
             shards = load.shards
             reader = yield from aside(lambda: store._unlisted_reader(update.model, shards))
             self._follower = Follower(reader, info.version, "nothing", logger, self._look_ahead())
@@ -119,6 +145,11 @@ class Rank:
         pulled = yield from aside(functools.partial(self._fill, store, self._follower, load, info, update))
         self._staged = info
         return pulled
+
+    def _plan_of(self, update: Update) -> tuple[reshard.Store, reshard.Info, Load]:
+        if self._planned is None or self._session is None or not _is(self._planned[0], update):
+            raise reshard.Conflict(OVERTAKEN)
+        return self._session[1], *self._planned
 
     def _fill(
         self, store: reshard.Store, follower: Follower, load: Load, info: reshard.Info, update: Update

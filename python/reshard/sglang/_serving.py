@@ -86,7 +86,9 @@ class Replica:
             return sum(pulled)
         spares = await self._on_all_ranks("plan", list(update), self._ranks)
         spare = functools.reduce(int.__and__, (int(it, 16) for it in spares))
-        return sum(await self._on_all_ranks("fetch", list(update), hex(spare)))
+        if any(await self._on_all_ranks("prepare", list(update), hex(spare))):
+            await self._on_all_ranks("learn_ahead")
+        return sum(await self._on_all_ranks("fetch", list(update)))
 
     async def apply(self, update: serving.Update) -> int:
         try:

@@ -20,8 +20,10 @@ def register() -> None:
     from ._adapter_calls import extend_adapter_calls
     from ._core import extend_core
     from ._dummy import extend_dummy_loader
+    from ._starting import extend_command
 
     extend_adapter_calls()
+    extend_command()
     extend_core()
     extend_dummy_loader()
     extend_server()

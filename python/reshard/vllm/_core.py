@@ -36,6 +36,7 @@ ERRANDS = {
     "init_weight_transfer_engine",
     "update_weights",
     "shutdown_weight_transfer_engine",
+    "reshard_learn",
     "reshard_stage",
     "reshard_apply",
     "reshard_add_adapter",
@@ -92,7 +93,7 @@ def _attach_tag(core: Any, call: functools.partial[None]) -> None:
 async def _ask_every_engine(client: Any, call: functools.partial[Any]) -> Any:
     """vLLM's front end would ask all its data-parallel engines, and return only the first's answers."""
     given = arguments_of(call)
-    if given["method"] in ("init_weight_transfer_engine", "reshard_stage"):
+    if given["method"] in ("init_weight_transfer_engine", "reshard_learn", "reshard_stage"):
         await _join_ranks(client)
     if not (isinstance(given["method"], str) and given["method"].startswith("reshard_")):
         return await call()

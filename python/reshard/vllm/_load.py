@@ -37,6 +37,7 @@ from ._copies import Copies
 from ._experts import Experts
 from ._fit import check_reads, constants, head_from_embedding
 from ._log import logger
+from ._ranks import on_all_ranks
 from ._rehearsal import UNFORESEEABLE, reads_of
 
 #: A rank keeps whole tensors only within this share of its host's memory, so that eight ranks leave half.
@@ -197,15 +198,34 @@ class Load:
         loaded = self._load(itertools.chain(parts, whole))
         return None if loaded is None else self._written | loaded
 
+    @property
+    def is_guarded(self) -> bool:
+        """Only a load can show that these tensors are the model's, so the first is made to be taken back."""
+        return not self.proven and _reload.is_direct(self._model)
+
+    def begin(self, write: Callable[[], set[str] | None], void: Collection[str], wish: bool = False) -> bool:
+        """All of a reload but its finish, which all ranks fail if one does. Return whether all `wish`."""
+        with contextlib.ExitStack() as undo, on_all_ranks(wish) as wishes:
+            if self.is_guarded:
+                undo.enter_context(_reload.undone(self._model, void, only_on_failure=True))
+            start_reload(self._model)
+            loaded = write()
+            if not self.proven:
+                _reload.check_complete(self._model, self._config, loaded, self._known)
+            _reload.keep_ties(self._model)
+        return all(wishes)
+
     def reload(self, streamed: Iterable[tuple[str, torch.Tensor]] = ()) -> None:
         """All of vLLM's reload from the buffers, for a version that is known to fit. It asks no rank."""
         self._reload(lambda: self.write(streamed))
         self.drafts.load()
 
-    def learn(self, info: reshard.Info, of_all_ranks: Callable[[Any], list[Any]]) -> None:
-        """For the ranks that learn together, which have just loaded this version."""
+    def learn(
+        self, info: reshard.Info, of_all_ranks: Callable[[Any], list[Any]], ahead: reshard.Held | None
+    ) -> None:
+        """For the ranks that learn together, which have just loaded this version, or else have no weights."""
 
-        def load(tensor: Callable[[str], torch.Tensor]) -> None:
+        def write(tensor: Callable[[str], torch.Tensor]) -> set[str] | None:
             self._follow_moves()
             for (view, _), (meta, box) in zip(self._copies.pairs, self._boxes, strict=True):
                 read = tensor(self._stored(meta.name))
@@ -213,24 +233,32 @@ class Load:
                     read = read[tuple(slice(*it) for it in box)]
                 view.copy_(read if read.shape == view.shape else read.reshape(view.shape))
             _reload.mark_loaded(self._model, self._written)
-            if self._unplanned:
-                self._load((name, tensor(self._stored(name))) for name in self._unplanned)
+            unplanned = ((name, tensor(self._stored(name))) for name in self._unplanned)
+            loaded = self._load(unplanned) if self._unplanned else set()
+            return None if loaded is None else self._written | loaded
 
-        def load_all(tensor: Callable[[str], torch.Tensor]) -> None:
-            self._reload(lambda: load(tensor))
+        def load(tensor: Callable[[str], torch.Tensor]) -> None:
+            if self.proven:
+                self._reload(lambda: write(tensor))
+            else:
+                with self.reloading():
+                    self.begin(lambda: write(tensor), dict(self._model.named_parameters()))
+                    _reload.finish(self._model, self._config, self._device)
+            self.proven = True
             self.drafts.load(tensor)
 
         self.map = learn(
             self.drafts.beside(self._model),
             info,
             self._buffers,
-            load_all,
+            load,
             self.reload,
             logger,
             of_all_ranks=of_all_ranks,
             in_place=self._device.type == "cpu" and not isinstance(self.shards, Views),
+            ahead=ahead,
         )
-        self.may_learn = self.map is not None
+        self.may_learn = self.map is not None or ahead is not None
         if self.map is not None and self.is_in_place:
             if self._head:
                 self._head.go_beside(self.map.shards)

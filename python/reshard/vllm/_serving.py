@@ -46,6 +46,8 @@ class Replica:
     async def stage(self, update: serving.Update) -> int:
         """The core makes its calls in turn, so the load may be asked for before this one has answered."""
         state = vars(self._client)
+        if "_reshard_ranks" not in state:
+            await self._ask("reshard_learn", list(update))
         with listening(state.get("_reshard_ranks", 0)) as (address, rung):
             asking = state["_reshard_staging"] = asyncio.create_task(
                 self._ask("reshard_stage", list(update), address)

@@ -62,6 +62,7 @@ def extend_worker() -> None:
     Worker.reshard_leave = lambda worker: worker.weight_transfer_engine.leave()
     Worker.reshard_return = lambda worker: worker.weight_transfer_engine.listing.hide(False)
     Worker.reshard_rename = _rename
+    Worker.reshard_learn = _learn
     Worker.reshard_stage = _stage
     Worker.reshard_apply = _apply
 
@@ -150,6 +151,8 @@ def _begin(worker: Worker, method: str, *arguments: Any) -> bool:
             engine.errand = Errand(engine.receiving(engine.parse_update_info(_own(worker, *arguments))))
         elif method == "shutdown_weight_transfer_engine" and not is_updating:
             engine.errand = Errand(engine.disconnecting())
+        elif method == "reshard_learn":
+            engine.errand = Errand(engine.planning_ahead(Update(*arguments[0])))
         elif method == "reshard_stage":
             engine.errand = Errand(engine.following(Update(*arguments[0]), loads=False, bell=arguments[1]))
         elif method == "reshard_apply":
@@ -177,6 +180,10 @@ def _label(worker: Worker) -> str | None:
 
 def _rename(worker: Worker, name: str | None) -> None:
     worker.weight_transfer_engine.listing.rename(name, is_followed=True)
+
+
+def _learn(worker: Worker, update: list[Any]) -> None:
+    _failing_last(worker, lambda: worker.weight_transfer_engine.learn_ahead(Update(*update)))
 
 
 def _stage(worker: Worker, update: list[Any], _bell: str) -> int | None:

@@ -9,7 +9,6 @@ from typing import Any
 
 import torch
 from vllm.config import ModelConfig
-from vllm.model_executor.model_loader.reload import start_reload
 
 import reshard
 from reshard._engines.follower import Follower
@@ -66,7 +65,6 @@ class Writing:
         load: Load,
         info: reshard.Info,
         streamed: Iterable[tuple[str, torch.Tensor]],
-        known: Collection[str],
         void: Collection[str],
     ) -> None:
         """Load the buffers, and then learn a map.
@@ -76,28 +74,25 @@ class Writing:
         """
         would_learn = self._backoff.count_load() and load.may_learn and not self.was_disturbed
         self.was_disturbed = False
-        # Only a load can show that these tensors are the model's, so the first is made to be taken back.
-        guarded = not load.proven and _reload.is_direct(self._model)
-        self.torn = self.torn or not guarded
+        self.torn = self.torn or not load.is_guarded
         with load.reloading():
-            with contextlib.ExitStack() as undo, on_all_ranks(would_learn) as wishes:
-                if guarded:
-                    undo.enter_context(_reload.undone(self._model, void, only_on_failure=True))
-                start_reload(self._model)
-                loaded = load.write(streamed)
-                if not load.proven:
-                    _reload.check_complete(self._model, self._config, loaded, known)
-                _reload.keep_ties(self._model)
+            learns = load.begin(lambda: load.write(streamed), void, would_learn)
             self.torn = True
-            with on_all_ranks() if all(wishes) else contextlib.nullcontext():
+            with on_all_ranks() if learns else contextlib.nullcontext():
                 _reload.finish(self._model, self._config, self._device)
                 load.drafts.load()
         _reload.outdate_derived(self._model)
-        if all(wishes) or (would_learn and self._has_had_a_map):
-            self._loader = self._loader or _Loader(self._model)
-            load.learn(info, of_all_ranks if all(wishes) else lambda it: [it])
-            self._has_had_a_map = load.map is not None
-            self._loader.has_run = False
+        load.proven = True
+        if learns or (would_learn and self._has_had_a_map):
+            self.learn(load, info, is_alone=not learns)
+
+    def learn(
+        self, load: Load, info: reshard.Info, *, is_alone: bool = False, ahead: reshard.Held | None = None
+    ) -> None:
+        self._loader = self._loader or _Loader(self._model)
+        load.learn(info, (lambda it: [it]) if is_alone else of_all_ranks, ahead)
+        self._has_had_a_map = load.map is not None
+        self._loader.has_run = False
 
 
 class _Loader:

@@ -81,6 +81,8 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
     #: The version that the last initialisation has looked up for the next update.
     _announced: reshard.Info | None = None
     _load: Load | None = None
+    #: The version that `learn_ahead` is for.
+    _ahead: reshard.Held | None = None
     #: Tensors that are known to be the model's: its checkpoint's, or else those of the first load.
     _known: dict[str, Form] | None = None
     #: The model's tensors by its checkpoint or else its config, and never by a version.
@@ -209,6 +211,36 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
 
     def following(self, update: Update, *, loads: bool, bell: str | None = None) -> Steps[None]:
         """All that a version from `reshard follow` needs before `finish_weight_update`."""
+        yield from self._joining(update)
+        if bell is not None:
+            yield from ringing(bell, self._stage_alike(update))
+        yield from self.receiving(UpdateInfo(update.version, update.model, update.fingerprint), loads=loads)
+
+    def planning_ahead(self, update: Update) -> Steps[None]:
+        """An engine that has never had weights gets ready for `learn_ahead`."""
+        self._ahead = None
+        is_empty = self.label is None and self.void and update.assume is None
+        if is_empty and not (self._load or self._pending or self.is_asleep):
+            yield from self._joining(update)
+            store = self._connected()[0]
+            held = yield from aside(lambda: store.lease(update.model, update.version, timeout=update.timeout))
+            yield from self._prepare(held.info)
+            self._ahead = held
+
+    @torch.no_grad()
+    def learn_ahead(self, update: Update) -> None:
+        """For all ranks at once, so that the first version goes straight into place."""
+        # The staging meets any failure again.
+        with contextlib.suppress(Exception):
+            self._run(self.planning_ahead(update))
+        held, self._ahead, load, follower = self._ahead, None, self._load, self._follower
+        with held or contextlib.nullcontext(), set_current_vllm_config(self.vllm_config):
+            if all(of_all_ranks(bool(held and load and load.may_learn and not load.frozen))):
+                assert held is not None and load is not None
+                self._writing.learn(load, held.info, ahead=held)
+                self._follow_in_place(load, follower, held.info, is_written=False)
+
+    def _joining(self, update: Update) -> Steps[None]:
         ahead: Ahead = "pull" if update.pin is None else "nothing"
         show_at(update.progress)
         yield from self.initialising(
@@ -223,9 +255,6 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             ),
             is_followed=True,
         )
-        if bell is not None:
-            yield from ringing(bell, self._stage_alike(update))
-        yield from self.receiving(UpdateInfo(update.version, update.model, update.fingerprint), loads=loads)
 
     def _stage_alike(self, update: Update) -> Callable[[], int | None]:
         """A call for another thread, which stages a version that is like the last, and gives its bytes."""
@@ -422,13 +451,17 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
 
         if load.map is not None:
             return self._writing.patch(load, follower, info.version, plan)
-        self._writing.reload(load, info, self._streamed, known, self.void)
-        if follower is not None and load.is_in_place:
+        self._writing.reload(load, info, self._streamed, self.void)
+        self._follow_in_place(load, follower, info, is_written=True)
+
+    def _follow_in_place(
+        self, load: Load, old: Follower | None, info: reshard.Info, *, is_written: bool
+    ) -> None:
+        if old is not None and load.is_in_place:
             (store, init), shards = self._connected(), load.shards
             look = functools.partial(self._settings.look_ahead, store, init.model)
-            self._follower = LiveFollower.after(
-                follower, lambda: store._unlisted_reader(init.model, shards), info, logger, look
-            )
+            open_reader = functools.partial(store._unlisted_reader, init.model, shards)
+            self._follower = LiveFollower.after(old, open_reader, info, logger, look, is_written=is_written)
 
     def _drop_in_place(self) -> None:
         """A follower writes only when asked, so it needn't have ended before the model changes."""

@@ -12,8 +12,11 @@ from vllm.distributed import destroy_model_parallel, initialize_model_parallel, 
 from vllm.lora.worker_manager import LRUCacheWorkerLoRAManager
 from vllm.v1.worker.gpu.spec_decode.eagle.utils import load_eagle_model
 
+import reshard
 from reshard._engines import live
+from reshard._engines.fingerprint import fingerprint_of
 from reshard._engines.live.reachable import reachable
+from reshard.serving import Update
 from reshard.vllm import _load, _worker
 
 from . import rank as base
@@ -33,6 +36,14 @@ def keep_buffers(rank: int) -> None:
     mock.patch.object(
         _load, "learn", lambda *it, **more: live.learn(*it, **more | {"in_place": False})
     ).start()
+
+
+def learn_ahead(rank: int, model: str, version: int) -> None:
+    """As the HTTP server has it do for a follower."""
+    with reshard.connect() as store:
+        now.engine.learn_ahead(
+            Update(model, version, fingerprint_of(store.info(model, version)), None, None, 120)
+        )
 
 
 def add_slots(rank: int, model: torch.nn.Module | None = None) -> None:

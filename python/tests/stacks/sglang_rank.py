@@ -71,6 +71,13 @@ def boot(folder: Path, on_gpu: bool = False, draft: dict | None = None) -> None:
     now.addresses = [it.data_ptr() for it in now.model.parameters()]
 
 
+def lose_the_weights() -> None:
+    """As if it had started with `--load-format dummy`."""
+    now.rank._served.is_void = now.rank._served.is_random = True
+    for it in now.model.parameters():
+        it.data.view(torch.uint8).fill_(1) if it.ndim > 1 else None
+
+
 def stage(model: str, version: int) -> list:
     """As the HTTP server would. It returns the update."""
     with reshard.connect() as store:
@@ -79,7 +86,9 @@ def stage(model: str, version: int) -> list:
     def steps():
         if (yield from now.rank.stage(fields, "no bell")) is None:
             spare = yield from now.rank.plan(fields, [now.rank.listing.id])
-            yield from now.rank.fetch(fields, spare)
+            if (yield from now.rank.prepare(fields, spare)):
+                now.rank.learn_ahead()
+            yield from now.rank.fetch(fields)
 
     Errand(steps()).finish()
     return fields

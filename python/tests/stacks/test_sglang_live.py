@@ -69,11 +69,16 @@ class Following:
 def following(run, store, model, tmp_path):
     publishers = []
 
-    def following(trainer, quantize=None, on_gpu=False) -> Following:
+    def following(trainer, quantize=None, on_gpu=False, is_empty=False) -> Following:
         publishers.append(Publisher(store, model, trainer, names="checkpoint", quantize=quantize))
         (engine := Following(run, publishers[-1], model, tmp_path)).publish()
         run(rank.boot, engine.export(), on_gpu)
-        assert engine.step() == ("copies" if on_gpu else "in place")
+        if is_empty:
+            run(rank.lose_the_weights)
+        staged, way = engine.stage(), "copies" if on_gpu else "in place"
+        assert run(rank.way) == (way if is_empty else "reload")
+        run(rank.load, staged)
+        assert run(rank.way) == way
         return engine
 
     yield following
@@ -97,6 +102,12 @@ def check_any_updates(following, family, quantize, on_gpu) -> None:
 @pytest.mark.parametrize(("case", "on_gpu"), [*((it, False) for it in CASES), ("FP8 blocks", True)])
 def test_any_updates_equal_a_cold_start(following, case, on_gpu):
     check_any_updates(following, *CASES[case], on_gpu)
+
+
+@pytest.mark.parametrize(("case", "on_gpu"), [*((it, False) for it in CASES), ("experts", True)])
+def test_an_engine_without_weights_learns_its_map_before_its_first_version(following, case, on_gpu):
+    family, quantize = CASES[case]
+    assert following(family(0).bfloat16(), quantize, on_gpu, is_empty=True).is_exact()
 
 
 @pytest.mark.parametrize("on_gpu", [False, True])

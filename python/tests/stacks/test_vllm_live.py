@@ -38,10 +38,13 @@ def following(ranks, store, model, export):
     """Starts an engine, and gives a call that publishes the trainer, updates, and returns what is wrong."""
     publishers = []
 
-    def following(trainer, quantize=None, *, on_gpu=False, mode="direct", loader=None, **options):
+    def following(
+        trainer, quantize=None, *, on_gpu=False, mode="direct", loader=None, ahead=False, **options
+    ):
         publishers.append(publisher := Publisher(store, model, trainer, **OPTIONS, quantize=quantize))
         start = export(publisher.publish().wait())
         ranks.run(live_rank.lay_out, start, options.get("pipeline_parallel_size", 1))
+        options |= {"load_format": "dummy"} if ahead else {}
         ranks.run(rank.boot, start, {"model": model}, mode=mode, loader=loader, **options)
         options.pop("load_format", None)
         if options.get("enable_lora"):
@@ -55,7 +58,10 @@ def following(ranks, store, model, export):
             return [path for it in wrong for path in it]
 
         step.publish = lambda: publisher.publish().wait()
-        step(compares=False)
+        if ahead:
+            ranks.run(live_rank.learn_ahead, model, 1)
+        else:
+            step(compares=False)
         return step
 
     yield following
@@ -87,6 +93,27 @@ def test_any_updates_equal_a_cold_start(ranks, following, case, on_gpu):
     found = ranks.run(live_rank.way)
     assert [it for it, _ in found] == ["copies" if on_gpu else "in place"] * 2
     assert on_gpu or buffered in (None, found[0][1] | found[1][1])
+
+
+@pytest.mark.parametrize(
+    ("case", "on_gpu"),
+    [*((it, False) for it in CASES if it != "no head"), ("padded experts", True)],
+    ids=lambda it: {True: "from buffers", False: "in place"}.get(it, it),
+)
+def test_an_engine_without_weights_learns_its_map_before_its_first_version(ranks, following, case, on_gpu):
+    family, quantize, options, _ = CASES[case]
+    step = following(family(0), quantize, on_gpu=on_gpu, ahead=True, **options)
+    assert (before := ways(ranks)) == ["copies" if on_gpu else "in place"] * 2
+    assert step(1) == [] and ways(ranks) == before
+
+
+@pytest.mark.parametrize(
+    ("loader", "way"), [(live_rank.deciding, "in place"), (live_rank.on_a_thread, "reload")]
+)
+def test_noise_alone_gives_no_map_that_a_version_would_not(ranks, following, loader, way):
+    step = following(llama(0), loader=loader, ahead=True)
+    assert ways(ranks) == [way] * 2
+    assert step(1) == [] and ways(ranks) == [way] * 2
 
 
 def test_a_loader_that_cannot_be_followed_runs_in_each_update(ranks, following):

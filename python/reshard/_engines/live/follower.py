@@ -29,9 +29,11 @@ class LiveFollower(Follower):
         ahead: Ahead,
         log: logging.Logger,
         look: Callable[[reshard.Info], None] = lambda _: None,
+        *,
+        is_written: bool = True,
     ) -> None:
-        """The weights have the version `info`. It waits for nothing, and starts frozen at that."""
-        self._open_reader, self._written = open_reader, info.version
+        """It waits for nothing, and starts frozen at `info`, which the weights have if it `is_written`."""
+        self._open_reader, self._written = open_reader, info.version if is_written else 0
         self._ready: _Ready | None = None
         self._received = 0
         self._opening, self._is_open = threading.Lock(), False
@@ -45,6 +47,8 @@ class LiveFollower(Follower):
         info: reshard.Info,
         log: logging.Logger,
         look: Callable[[reshard.Info], None] = lambda _: None,
+        *,
+        is_written: bool = True,
     ) -> LiveFollower:
         """It closes the follower of the buffers on its own thread, and then forgets it."""
         unclosed = [old]
@@ -54,7 +58,7 @@ class LiveFollower(Follower):
                 unclosed.pop().close()
             return open_reader()
 
-        return cls(open_next, info, old.ahead, log, look)
+        return cls(open_next, info, old.ahead, log, look, is_written=is_written)
 
     def received_bytes(self) -> int:
         return self._received
@@ -105,7 +109,8 @@ class LiveFollower(Follower):
                 self._reader, self._is_open = reader, True
                 if self._closed:
                     return reader.close()
-            reader._native.assume(self._written, reader._arrays, TRANSFER_TIMEOUT)
+            if self._written:
+                reader._native.assume(self._written, reader._arrays, TRANSFER_TIMEOUT)
             # The first version's buffers are gone by now, but the allocator would keep the small ones.
             _native.trim_heap()
 

@@ -3,13 +3,10 @@
 from __future__ import annotations
 
 import logging
-import math
 from collections.abc import Callable, Collection, Sequence
 from typing import Any, TypeAlias
 
-import numpy as np
 import torch
-from numpy.typing import NDArray
 
 import reshard
 from reshard import Shard
@@ -17,7 +14,8 @@ from reshard._collector import uncollected
 from reshard._torch.tensors.dtypes import dtype_of
 
 from .attributes import lessons_of
-from .map import Diverged, Map, listed
+from .map import Diverged, Map, Values, listed
+from .noise import Noise, nbytes
 from .reachable import digests, numbers, reachable
 from .shards import by_tensor, fill
 from .tape import Tape, Unfollowable
@@ -28,8 +26,6 @@ Load: TypeAlias = Callable[[Callable[[str], torch.Tensor]], None]
 #: A loader may decide by the values of tensors up to this size, such as scales. Those then all get one
 #: value, since it may only ask whether they are equal. If it still decides otherwise, they are fixed.
 FIXED_BYTES = 1 << 16
-#: The noise repeats after so many elements, and each tensor starts at one of `STARTS` places in it.
-PERIOD, STARTS = 65521, 61
 #: That one value.
 EVEN_NOISE = 1.2109375
 
@@ -44,6 +40,7 @@ def learn(
     *,
     of_all_ranks: Callable[[Any], list[Any]],
     in_place: bool,
+    ahead: reshard.Held | None = None,
 ) -> Map | None:
     """For a pause, in which all ranks have just loaded a version from their buffers. They end with it too.
 
@@ -52,23 +49,82 @@ def learn(
 
     Args:
         in_place: Whether a reader can patch the model's own memory.
+        ahead: For a model that has no weights, a version that is yet to come. A second noise takes its place,
+            so the buffers stay untouched, and the model ends with no weights.
     """
+
+    def attempt(values: Values, release: Callable[[], None]) -> tuple[Map | None, str | None]:
+        def make(even: Collection[str], fixed: Collection[str]) -> Map:
+            release()
+            tape = _recorded(info, values, load, even, fixed)
+            return Map(tape, model, info, buffers, values, fixed, in_place=in_place)
+
+        return _checked(model, info, make, restore if ahead is None else lambda: None, of_all_ranks)
+
+    if ahead is not None:
+        made, reason = _learn_ahead(ahead, load, attempt, of_all_ranks)
+    else:
+        given = by_tensor(info, buffers)
+        made, reason = attempt(lambda name: given.get(name, ()), lambda: None)
+    if made is not None:
+        _describe(made, log)
+    elif ahead is not None:
+        log.info(
+            "reshard takes the first version through buffers, since the engine's load needs that: %s", reason
+        )
+    else:
+        log.warning(_FALLS_BACK, reason)
+    return made
+
+
+def _learn_ahead(
+    held: reshard.Held,
+    load: Load,
+    attempt: Callable[[Values, Callable[[], None]], tuple[Map | None, str | None]],
+    of_all_ranks: Callable[[Any], list[Any]],
+) -> tuple[Map | None, str | None]:
+    """Only the tensors that prove to be fixed are read, and it then learns again with those."""
+    real: dict[str, torch.Tensor] = {}
+    for _ in range(2):
+        noise, reason = Noise(held.info, is_second=True, real=real), None
+        try:
+            if real:
+                held.read([Shard(name, it) for name, it in real.items()])
+        except reshard.Error as error:
+            reason = str(error)
+        if not any(reasons := of_all_ranks(reason)):
+            try:
+                with torch.no_grad():
+                    load(noise.tensor)
+            except Exception as error:
+                reason = repr(error)
+            reasons = of_all_ranks(reason)
+        if any(reasons):
+            return None, next(filter(None, reasons))
+        made, reason = attempt(noise.shards, noise.release)
+        if made is None or not (unreal := set().union(*of_all_ranks(made.fixed)) - real.keys()):
+            return made, reason
+        for it in map(held.info.tensors.__getitem__, unreal):
+            real[it.name] = torch.empty(it.shape, dtype=dtype_of(it), device="cpu")
+    return None, str(Diverged(unreal))
+
+
+def _checked(
+    model: torch.nn.Module,
+    info: reshard.Info,
+    make: Callable[[Collection[str], Collection[str]], Map],
+    restore: Callable[[], None],
+    of_all_ranks: Callable[[Any], list[Any]],
+) -> tuple[Map | None, str | None]:
+    """A map that gives the model all that it has now on every rank, or else why there is none."""
     (own, reason), even, fixed = _reference(model), set[str](), set[str]()
     if reasons := list(filter(None, of_all_ranks(reason))):
-        log.warning(_FALLS_BACK, reasons[0])
-        return None
+        return None, reasons[0]
     for _ in range(3):
         made, reason, is_final = None, None, False
         try:
             with uncollected():
-                made = Map(
-                    _recorded(info, buffers, load, even, fixed),
-                    model,
-                    info,
-                    buffers,
-                    fixed,
-                    in_place=in_place,
-                )
+                made = make(even, fixed)
             made.write()
             found = _state(model)
             if wrong := [path for path, it in own.items() if found.get(path) != it]:
@@ -76,20 +132,17 @@ def learn(
         except Diverged as error:
             fixed |= even & set(error.names)
             even |= set(error.names)
-            reason, is_final = str(error), any(_nbytes(info.tensors[it]) > FIXED_BYTES for it in even)
+            reason, is_final = str(error), any(nbytes(info.tensors[it]) > FIXED_BYTES for it in even)
         except Exception as error:
             # An engine's code may raise anything for values that no model would have.
             reason, is_final = str(error) if isinstance(error, Unfollowable) else repr(error), True
         outcomes = of_all_ranks((reason, is_final))
         if not (reasons := [it for it, _ in outcomes if it]):
-            assert made is not None
-            _describe(made, log)
-            return made
+            return made, None
         if any(is_final for _, is_final in outcomes):
             break
-    log.warning(_FALLS_BACK, reason or reasons[0])
     restore()
-    return None
+    return None, reason or reasons[0]
 
 
 def _reference(model: torch.nn.Module) -> tuple[dict[str, object], str | None]:
@@ -109,55 +162,25 @@ def _state(model: torch.nn.Module) -> dict[str, object]:
 
 
 def _recorded(
-    info: reshard.Info, buffers: Sequence[Shard], load: Load, even: Collection[str], fixed: Collection[str]
+    info: reshard.Info, values: Values, load: Load, even: Collection[str], fixed: Collection[str]
 ) -> Tape:
-    tape, noise, real = Tape(), _Noise(info), by_tensor(info, buffers if fixed else ())
+    tape, noise = Tape(), Noise(info)
 
     def tensor(name: str) -> torch.Tensor:
-        it = info.tensors[name]
-        it = info.tensors[it.alias_of] if it.alias_of else it
+        name = info.tensors[name].alias_of or name
         with torch._C.DisableTorchFunction(), torch._C._DisableTorchDispatch():
-            made = noise.like(it)
-            if it.name in fixed:
-                fill([Shard(it.name, made := made.clone())], real[it.name])
-            elif it.name in even:
+            made = noise.tensor(name)
+            if name in fixed:
+                fill([Shard(name, made := made.clone())], values(name))
+            elif name in even:
                 made = torch.full_like(made, EVEN_NOISE)
-            return tape.source(it.name, made)
+            return tape.source(name, made)
 
     with torch.no_grad(), tape:
         load(tensor)
     if tape.failure:
         raise Unfollowable(tape.failure)
     return tape
-
-
-class _Noise:
-    """Values that any tensor could have. All tensors of a dtype share the memory that the largest needs."""
-
-    def __init__(self, info: reshard.Info) -> None:
-        counts: dict[torch.dtype, int] = {}
-        for it in info.tensors.values():
-            counts[dtype_of(it)] = max(counts.get(dtype_of(it), 0), math.prod(it.shape))
-        self._pools = {dtype: _pool(dtype, count + 64 * STARTS) for dtype, count in counts.items()}
-        self._given = 0
-
-    def like(self, tensor: reshard.TensorInfo) -> torch.Tensor:
-        """It has a storage of its own."""
-        dtype, self._given = dtype_of(tensor), self._given + 1
-        if 0 in tensor.shape:
-            return torch.empty(tensor.shape, dtype=dtype, device="cpu")
-        own = self._pools[dtype][64 * (self._given % STARTS) * dtype.itemsize :][: _nbytes(tensor)]
-        return torch.frombuffer(own, dtype=dtype).view(tensor.shape)
-
-
-def _pool(dtype: torch.dtype, count: int) -> NDArray[np.uint8]:
-    """Numbers from a half to one and a half, which as integers are 0 or 1."""
-    numbers = torch.rand(PERIOD, generator=torch.Generator("cpu").manual_seed(0), device="cpu") + 0.5
-    return np.tile(numbers.to(dtype).view(torch.uint8).numpy(), -(-count // PERIOD))
-
-
-def _nbytes(tensor: reshard.TensorInfo) -> int:
-    return math.prod(tensor.shape) * dtype_of(tensor).itemsize
 
 
 def _describe(made: Map, log: logging.Logger) -> None:

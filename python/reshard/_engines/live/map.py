@@ -5,7 +5,8 @@ from __future__ import annotations
 import contextlib
 import functools
 import gc
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
+from typing import TypeAlias
 
 import torch
 
@@ -24,6 +25,9 @@ from .strided import Copy
 from .tape import Tape, Unfollowable
 from .views import ends_of, tensor_on
 
+#: It gives shards that have all that the buffers would of a stored tensor.
+Values: TypeAlias = Callable[[str], Sequence[Shard]]
+
 
 class Diverged(Exception):
     """The engine's own code would have seen other values, so only its own load is right."""
@@ -39,6 +43,7 @@ class Map:
     Attributes:
         shards: What a reader must fill. With `is_in_place` they are views of the engine's own memory, but
             for the tensors that are `buffered`. Without, they are the buffers that it was given.
+        fixed: Tensors that had their real values on the tape, so that no check has covered others.
     """
 
     def __init__(
@@ -47,14 +52,12 @@ class Map:
         model: torch.nn.Module,
         info: reshard.Info,
         buffers: Sequence[Shard],
+        values: Values,
         fixed: Collection[str],
         *,
         in_place: bool,
     ) -> None:
-        """Its shards start with what the buffers have.
-
-        `fixed` are tensors that had their real values on the tape, so that no check has covered others.
-        """
+        """Its shards start with these values."""
         # A loader's cycles may still have what it has dropped.
         gc.collect()
         self._storages, self._info, self.is_in_place = tape.survivors(), info, in_place
@@ -62,6 +65,7 @@ class Map:
             raise Unfollowable(f"it keeps {listed(kept)} without a copy")
         self.shards: list[Shard] = [] if in_place else list(buffers)
         self.buffered: list[str] = []
+        self.fixed = set(fixed)
         self._own: dict[str, list[Shard]] = {}
         #: What each writes and reads.
         self._copies: list[tuple[torch.Tensor, torch.Tensor]] = []
@@ -74,13 +78,13 @@ class Map:
         self._keeps_all = in_place and any(it.is_guard for it in tape.steps)
         found, gaps = reachable(model), list[tuple[torch.UntypedStorage, Copy]]()
         for part in parts_of(tape, forms, {at: it.nbytes() for at, it in self._storages.items()}):
-            self._add(tape, part, given)
+            self._add(tape, part, given, values)
             gaps += [(self._storages[part.memories[memory]], it) for memory, it in part.flow.gaps]
         others = {it.tensor.untyped_storage() for it in found if it.tensor.layout is torch.strided}
         filled = list(tape.filled.within(others - set(self._storages.values())))
         self._constants = Constants(gaps + filled)
         for name in [it for it in given if it not in self._own] if self._keeps_all else ():
-            self._own[name] = self._buffered(name, given)
+            self._own[name] = self._buffered(name, given, values)
             self.shards += self._own[name]
         self._own = {name: self._own.get(name, []) for name in fixed}
         self._fixed = {name: [_bytes(it) for it in own] for name, own in self._own.items()}
@@ -131,7 +135,7 @@ class Map:
         for name, given in by_tensor(self._info, buffers).items():
             fill(given, own.get(name, ()))
 
-    def _add(self, tape: Tape, part: Part, buffers: dict[str, list[Shard]]) -> None:
+    def _add(self, tape: Tape, part: Part, buffers: dict[str, list[Shard]], values: Values) -> None:
         @functools.cache
         def flat(memory: int, dtype: torch.dtype) -> torch.Tensor:
             return tensor_on(self._storages[part.memories[memory]], dtype, 0, [0], [1])
@@ -147,9 +151,9 @@ class Map:
                 )
                 own = [Shard(name, array, it.offset, tensor.shape) for it, array in arrays]
             if own is None or (self._keeps_all and not cover(own, buffers.get(name, ()))):
-                own, copies = self._buffered(name, buffers), part.flow.kept.get(at, [])
+                own, copies = self._buffered(name, buffers, values), part.flow.kept.get(at, [])
             else:
-                fill(own, buffers.get(name, ()))
+                fill(own, values(name))
             self._own[name] = own
             self.shards += own if self.is_in_place else ()
             for memory, copy in copies:
@@ -162,10 +166,12 @@ class Map:
             else:
                 self._replays.append(replay)
 
-    def _buffered(self, name: str, buffers: dict[str, list[Shard]]) -> list[Shard]:
+    def _buffered(self, name: str, buffers: dict[str, list[Shard]], values: Values) -> list[Shard]:
         self.buffered.append(name)
         own = apart(buffers.get(name, ()))
-        return list(map(alone, own)) if self.is_in_place else own
+        own = list(map(alone, own)) if self.is_in_place else own
+        fill(own, [it for it in values(name) if it not in buffers.get(name, ())])
+        return own
 
     def _reads_of(self, name: str, copy: Copy) -> Reads:
         return reads_of(copy, self._own[name], self._info.tensors[name].shape)

@@ -1,0 +1,35 @@
+"""`sglang serve --model-path MODEL --load-format reshard`, where MODEL is a name in the store."""
+
+from __future__ import annotations
+
+from typing import Any
+
+from sglang.srt.server_args import ServerArgs, add_load_format_choices
+
+from reshard._engines import starting
+
+#: With these a server has no plain HTTP address.
+UNFOLLOWABLE = ("ssl_certfile", "grpc_mode")
+
+
+def extend_command() -> None:
+    add_load_format_choices([starting.FORMAT])
+    theirs = ServerArgs.from_cli_args.__func__
+
+    def ours(kind: type[Any], args: Any) -> Any:
+        if args.load_format == starting.FORMAT:
+            _rewrite(args)
+        return theirs(kind, args)
+
+    ServerArgs.from_cli_args = classmethod(ours)
+
+
+def _rewrite(args: Any) -> None:
+    if option := next((it for it in UNFOLLOWABLE if getattr(args, it, None)), None):
+        raise starting.refuse(f"--{option.replace('_', '-')}")
+    model, extra = args.model_path, args.model_loader_extra_config
+    args.model_path = starting.start(model, extra, args.host, args.port, follows=not args.node_rank)
+    args.served_model_name = args.served_model_name or model
+    args.load_format, args.model_loader_extra_config = "dummy", "{}"
+    # That request would be refused like any other that comes before the first version.
+    args.skip_server_warmup = True
