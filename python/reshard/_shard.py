@@ -20,6 +20,7 @@ class Shard:
         array: A NumPy array or a torch tensor in host memory, with any strides.
         offset: Where the array starts in the tensor. Without it, the array must be the whole tensor.
         shape: The whole tensor's shape. A writer of several ranks must give it, and a reader's is checked.
+        size: For a reader whose array splits each axis of the box into one or more: the box's shape.
         cast: For a reader: allow a cast from the stored dtype to the array's.
         store_as: For a writer: the dtype to cast to on publish, such as "bf16" or `torch.bfloat16`.
     """
@@ -28,6 +29,7 @@ class Shard:
     array: Any = field(repr=False)
     offset: Sequence[int] | None = None
     shape: Sequence[int] | None = None
+    size: Sequence[int] | None = field(default=None, kw_only=True)
     cast: bool = field(default=False, kw_only=True)
     store_as: object = field(default=None, kw_only=True)
 

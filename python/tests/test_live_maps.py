@@ -61,8 +61,8 @@ class Engine(torch.nn.Module):
 def patch(made, version, names):
     """Do what a reader does."""
     for it in (it for it in made.shards if it.name in names):
-        box = tuple(slice(start, start + n) for start, n in zip(it.offset, it.array.shape, strict=True))
-        it.array.copy_(version[it.name][box])
+        box = (slice(start, start + n) for start, n in zip(it.offset, it.size or it.array.shape, strict=True))
+        it.array.copy_(version[it.name][tuple(box)].view(it.array.shape))
 
 
 def follows(engine, made):
@@ -134,6 +134,31 @@ def test_a_version_that_is_cast_keeps_its_buffers(in_place):
     follows(engine, made)
 
 
+def for_blackwell(it, tensor):
+    """As for TRT-LLM's kernels, the halves alternate, rows are shuffled, and columns go in blocks."""
+    it.w = torch.cat([tensor("gate"), tensor("up")])
+    rows = torch.arange(512).view(2, -1).t().reshape(-1, 8, 4).transpose(1, 2).reshape(-1)
+    plain, scratch = it.w.view(torch.uint8), torch.empty(4, 512, 128, dtype=torch.uint8)
+    torch.index_select(plain.view(512, 4, 128).permute(1, 0, 2), 1, (rows + 256) % 512, out=scratch)
+    plain.view(-1).copy_(scratch.view(-1))
+    it.first = it.w[0].float() * 2
+
+
+def in_pairs(it, tensor):
+    """As kernels for AMX do."""
+    it.w = tensor("gate").view(16, 16, 128, 2).transpose(1, 2).contiguous()
+    it.v = tensor("up")[:, torch.arange(256).view(2, -1).t().reshape(-1)]
+
+
+@pytest.mark.parametrize("loader", [for_blackwell, in_pairs])
+def test_a_shuffled_tensor_is_one_shard(loader):
+    made = (engine := Engine(loader, gate=(256, 256), up=(256, 256))).learn(True)
+    assert not made.buffered and [it.size for it in made.shards] == [(256, 256)] * 2
+    follows(engine, made)
+    made.copy_to(parts := [Shard("gate", torch.empty(5, 70, dtype=BF16), (3, 60))])
+    assert torch.equal(parts[0].array, engine.version(3)["gate"][3:8, 60:130])
+
+
 def random_loader(seed):
     def loader(it, tensor):
         choose = random.Random(seed)
@@ -155,6 +180,14 @@ def random_loader(seed):
             read = choose.choice([tensor("a"), tensor("b"), it.w.clone(), it.v * 2])
             shape = choose.choice([(12, 24), (choose.randint(1, 12), choose.randint(1, 24))])
             read = turned(read) if choose.random() < 0.4 else read
+            if seed >= 200:
+                rows = (
+                    torch.arange(12)
+                    .view(choose.choice([(3, 4), (2, 6), (1, 12)]))
+                    .t()
+                    .flip(choose.choice([0, 1]))
+                )
+                read = read[rows.reshape(-1)]
             cut(choose.choice([it.w, it.v]), shape).copy_(cut(read, shape))
 
     return loader
@@ -163,13 +196,13 @@ def random_loader(seed):
 def test_maps_of_random_loaders_are_exact_and_nearly_all_trusted(monkeypatch):
     monkeypatch.setattr("gc.collect", lambda: 0)
     trusted = 0
-    for seed in range(200):
+    for seed in range(250):
         print("seed", seed)
         engine = Engine(random_loader(seed), a=(12, 24), b=(12, 24))
         if (made := engine.learn(seed % 3 > 0)) is not None:
             trusted += 1
             follows(engine, made)
-    assert trusted >= 190
+    assert trusted >= 238
 
 
 def with_defaults(it, tensor):

@@ -14,6 +14,7 @@ use crate::{
     Destinations, DeviceArrays, Layout, Plan, View,
     codec::OrderedMap,
     flat::{FillBatcher, Sink},
+    fold::{Fold, Pane},
     kernel::{Buffer, Forms},
     plan::Segment,
     region::{self, Region, Span},
@@ -67,13 +68,13 @@ impl ApplyPlan {
         segments.sort_unstable_by_key(|segment| (segment.take, segment.staged));
         let mut bundles = Vec::with_capacity(alike.len());
         for ((group, wanted_box), mut members) in alike {
-            let region = &view.boxes[wanted_box as usize].0;
+            let (region, _, fold) = &view.boxes[wanted_box as usize];
             if plan.selection.groups[group as usize].boxes.volume_in(region) < region.volume() {
                 return Err(uncovered(members[0].shard, wanted_box));
             }
             members.sort_unstable();
             let stored_dtype = layout.class(plan.selection.groups[group as usize].class).dtype;
-            let mut batches = Batches { region, members: &members, found: OrderedMap::default() };
+            let mut batches = Batches { region, fold, members: &members, found: OrderedMap::default() };
             batches.add_group(layout, plan, group, &segments);
             let batches = batches.found.into_iter().map(|(cut, places)| Batch { cut, places }).collect();
             bundles.push(Bundle { stored_dtype, members, batches });
@@ -214,6 +215,7 @@ fn on_threads(threads: usize, work: impl Fn() + Sync) {
 /// Collects the copies that fill one box of several tensors.
 struct Batches<'a> {
     region: &'a Region,
+    fold: &'a Fold,
     members: &'a [Member],
     found: OrderedMap<Cut, Vec<Place>>,
 }
@@ -250,16 +252,15 @@ impl Batches<'_> {
                 .map(|((span, at), len)| Span { start: span.start + at, end: span.start + at + len })
                 .collect();
             let Some(common) = part.intersect(self.region).filter(|_| !members.is_empty()) else { return };
-            let mut first = common.origin_in(&take.region);
-            first.insert(0, (self.members[members.start].position - take.positions.start).into());
-            let packed = segment.staged + region::dot(&first, &strides) - segment.packed.start;
-            let cut = Cut {
-                members,
-                size: common.size(),
-                position_stride: strides[0],
-                strides: strides[1..].into(),
-            };
-            self.found.entry(cut).or_default().push(Place { packed, origin: common.origin_in(self.region) });
+            let position = self.members[members.start].position - take.positions.start;
+            self.fold.for_panes(self.region, common, |Pane { region, origin, size }| {
+                let mut first = region.origin_in(&take.region);
+                first.insert(0, position.into());
+                let packed = segment.staged + region::dot(&first, &strides) - segment.packed.start;
+                let (position_stride, strides) = (strides[0], self.fold.strides(&strides[1..]));
+                let cut = Cut { members: members.clone(), size, position_stride, strides };
+                self.found.entry(cut).or_default().push(Place { packed, origin });
+            });
         });
     }
 }

@@ -184,6 +184,7 @@ impl Holdings {
 
 fn declared_shape(shard: &Shard, world_size: u32) -> Result<&[u64]> {
     match &shard.shape {
+        _ if shard.box_size.is_some() => Err(Error::invalid("only a reader's shard may give a size")),
         Some(shape) => Ok(shape),
         None if world_size > 1 => {
             Err(Error::invalid("with several ranks, every shard must give the whole tensor's shape"))

@@ -43,6 +43,8 @@ pub mod flat;
 #[forbid(unsafe_code)]
 pub mod floats;
 #[forbid(unsafe_code)]
+mod fold;
+#[forbid(unsafe_code)]
 mod gather;
 #[expect(unsafe_code, reason = "it is the one place for that")]
 mod kernel;

@@ -3,7 +3,9 @@
 use reshard_base::{Context, Error, Result};
 
 use crate::{
-    DType, MAX_DIMS, MAX_MODEL_BYTES, MAX_SHARDS, names,
+    DType, MAX_DIMS, MAX_MODEL_BYTES, MAX_SHARDS,
+    fold::Fold,
+    names,
     region::{Region, Span},
 };
 
@@ -16,6 +18,8 @@ pub struct Shard {
     pub dtype: DType,
     /// The shape of the caller's array.
     pub size: Vec<u64>,
+    /// For a reader whose array splits each of the box's axes into one or more: the box's shape.
+    pub box_size: Option<Vec<u64>>,
     /// Where the array starts in the tensor. Without it, the array must be the whole tensor.
     pub offset: Option<Vec<u64>>,
     /// The whole tensor's shape.
@@ -30,7 +34,16 @@ impl Shard {
     /// An array that is a whole tensor.
     pub fn whole(name: impl Into<String>, dtype: DType, shape: &[u64]) -> Self {
         let (size, shape) = (shape.to_vec(), Some(shape.to_vec()));
-        Self { name: name.into(), dtype, size, offset: None, shape, cast: false, store_as: None }
+        Self {
+            name: name.into(),
+            dtype,
+            size,
+            box_size: None,
+            offset: None,
+            shape,
+            cast: false,
+            store_as: None,
+        }
     }
 
     /// An array of `size` that starts at `offset` in a tensor of `shape`.
@@ -41,6 +54,15 @@ impl Shard {
     /// The size of the caller's array.
     pub fn bytes(&self) -> u64 {
         self.size.iter().fold(self.dtype.bytes(), |bytes, &len| bytes.saturating_mul(len))
+    }
+
+    fn box_size(&self) -> &[u64] {
+        self.box_size.as_ref().unwrap_or(&self.size)
+    }
+
+    /// It needs a shard whose [region](Self::region) is sound.
+    pub(crate) fn fold(&self) -> Result<Fold> {
+        Fold::between(self.box_size(), &self.size)
     }
 
     pub(crate) fn stored_dtype(&self) -> DType {
@@ -56,19 +78,22 @@ impl Shard {
     /// The shard's box, after every check that needs no layout.
     pub(crate) fn region(&self) -> Result<Region> {
         check_shape(&self.size, self.dtype)?;
+        let size = self.box_size();
+        if self.box_size.is_some() {
+            check_shape(size, self.dtype).and_then(|()| self.fold())?;
+        }
         let region = match &self.offset {
-            None => Region::whole(&self.size),
-            Some(offset) if offset.len() != self.size.len() => {
+            None => Region::whole(size),
+            Some(offset) if offset.len() != size.len() => {
                 return Err(Error::invalid(format!(
-                    "the offset {offset:?} and the array's shape {:?} differ in their number of dimensions",
-                    self.size
+                    "the offset {offset:?} and the array's shape {size:?} differ in their number of dimensions"
                 )));
             }
             Some(offset) if offset.iter().any(|&start| start > MAX_MODEL_BYTES) => {
                 return Err(Error::invalid(format!("the offset {offset:?} is out of range")));
             }
             Some(offset) => {
-                offset.iter().zip(&self.size).map(|(&start, len)| Span { start, end: start + len }).collect()
+                offset.iter().zip(size).map(|(&start, len)| Span { start, end: start + len }).collect()
             }
         };
         if let Some(shape) = &self.shape {
@@ -80,17 +105,17 @@ impl Shard {
 
     /// Checks the shard's `region` against its tensor's shape.
     pub(crate) fn check_inside(&self, region: &Region, shape: &[u64]) -> Result<()> {
-        if self.offset.is_none() && self.size != shape {
+        if self.offset.is_none() && self.box_size() != shape {
             return Err(Error::invalid(format!(
                 "a shard without an offset must be the whole tensor, but the array has shape {:?} and the \
                  tensor {shape:?}",
-                self.size
+                self.box_size()
             )));
         }
         if region.dims() != shape.len() {
             return Err(Error::invalid(format!(
                 "the array's shape {:?} and the tensor's shape {shape:?} differ in their number of dimensions",
-                self.size
+                self.box_size()
             )));
         }
         // An empty axis may start anywhere: `rank * rows` passes the end for the last ranks of an uneven cut.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use reshard_base::{Error, Hash, Result};
 
 use crate::{
-    DType, Destinations, Layout, Shard, class::Class, codec::Interner, kernel::Forms, layout::Slot,
-    region::Region, shard,
+    DType, Destinations, Layout, Shard, class::Class, codec::Interner, fold::Fold, kernel::Forms,
+    layout::Slot, region::Region, shard,
 };
 
 /// The boxes that one reader wants, known to exist in one layout.
@@ -14,8 +14,8 @@ use crate::{
 pub struct View {
     pub(crate) layout: Hash,
     pub(crate) forms: Arc<Forms>,
-    /// The distinct boxes, each with its destination's dtype.
-    pub(crate) boxes: Interner<(Region, DType)>,
+    /// The distinct boxes, each with its destination's dtype and axes.
+    pub(crate) boxes: Interner<(Region, DType, Fold)>,
     /// The shards that are not empty.
     pub(crate) wants: Vec<Want>,
 }
@@ -55,7 +55,7 @@ impl View {
                 Ok((slot, check(shard, layout.class(slot.class))?))
             })?;
             if !region.is_empty() {
-                let wanted_box = boxes.insert_full((region, shard.dtype)).0 as u32;
+                let wanted_box = boxes.insert_full((region, shard.dtype, shard.fold()?)).0 as u32;
                 wants.push(Want { shard: number, slot, wanted_box });
             }
         }

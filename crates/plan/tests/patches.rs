@@ -168,7 +168,10 @@ fn disjoint_view(random: &mut Rng, model: &Model) -> Vec<Shard> {
         let (cells, takes_all) = (random_cut(cutting, &tensor.size, 1), usual_seed % 3 == 0);
         let is_wanted = random.u8(..6) != 0;
         for ((offset, size), _) in cells.into_iter().filter(|_| is_wanted && (takes_all || cutting.bool())) {
-            view.push(Shard::part(&tensor.name, tensor.dtype, &tensor.size, &offset, &size));
+            view.push(or_folded(
+                cutting,
+                Shard::part(&tensor.name, tensor.dtype, &tensor.size, &offset, &size),
+            ));
         }
     }
     random.shuffle(&mut view);

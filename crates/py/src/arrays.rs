@@ -329,6 +329,7 @@ fn examine(
             name: name.clone(),
             dtype,
             size: found.geometry.size.iter().map(|&len| len as u64).collect(),
+            box_size: field(shard, intern!(py, "size"), "size must be a tuple of integers from 0")?,
             offset: field(shard, intern!(py, "offset"), "offset must be a tuple of integers from 0")?,
             shape: field(shard, intern!(py, "shape"), "shape must be a tuple of integers from 0")?,
             cast: field(shard, intern!(py, "cast"), "cast must be True or False")?,
@@ -374,6 +375,7 @@ fn about(py: Python<'_>, name: &str, error: PyErr) -> PyErr {
 fn same_box(new: &Shard, old: &Shard) -> bool {
     let at_origin = |shard: &Shard| shard.offset.iter().flatten().all(|&start| start == 0);
     (&new.name, new.dtype, &new.size, new.store_as) == (&old.name, old.dtype, &old.size, old.store_as)
+        && new.box_size == old.box_size
         && (new.offset == old.offset || at_origin(new) && at_origin(old))
         && new.shape.as_ref().zip(old.shape.as_ref()).is_none_or(|(new, old)| new == old)
 }

@@ -1,4 +1,4 @@
-//! A device whose operations are written in torch. `python/reshard/torch/_flat.py` is the other half.
+//! A device whose operations are written in torch. `python/reshard/_torch/device/flat.py` is the other half.
 
 use std::{ops::Range, sync::Arc};
 
@@ -68,6 +68,11 @@ impl Device for TorchDevice {
         let found: Vec<PyBackedBytes> =
             self.call(|space| space.call_method1("run_kept", (batches,))?.extract())?;
         Ok(found.iter().map(totals).collect())
+    }
+
+    fn download(&self, start: u64, bytes: &mut [u8]) -> Result<()> {
+        let lent = (bytes.as_mut_ptr().expose_provenance(), bytes.len());
+        self.call(|space| space.call_method1("download", (start, lent)).map(drop))
     }
 }
 

@@ -17,8 +17,16 @@ pub fn refuse_mapped_twice(spans: Vec<(usize, usize)>) -> PyResult<()> {
 #[pyfunction]
 pub fn refuse_overlap(tensors: Vec<(String, usize, Vec<u64>, Vec<isize>)>) -> PyResult<()> {
     let split = |(name, address, size, strides)| {
-        let shard =
-            Shard { name, dtype: DType::U8, size, offset: None, shape: None, cast: false, store_as: None };
+        let shard = Shard {
+            name,
+            dtype: DType::U8,
+            size,
+            box_size: None,
+            offset: None,
+            shape: None,
+            cast: false,
+            store_as: None,
+        };
         (shard, RawArray { data: address as *mut u8, strides })
     };
     let (shards, arrays): (Vec<_>, Vec<_>) = tensors.into_iter().map(split).unzip();

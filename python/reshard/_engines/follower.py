@@ -106,6 +106,12 @@ class Follower:
             self._changed.notify_all()
         self._thread.join()
 
+    def abandon(self, *, is_unmapped: bool) -> None:
+        """It writes only when asked, so it needn't have ended unless memory that it sums may be unmapped."""
+        if is_unmapped:
+            return self.close()
+        threading.Thread(target=self.close, name="reshard-closing", daemon=True).start()
+
     def _fill(self, version: int, deadline: Deadline, pin: str | None) -> None:
         if self.ahead == "fill":
             staged = self._reader.stage(version, lease=True, timeout=deadline.left())

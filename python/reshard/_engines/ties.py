@@ -64,7 +64,7 @@ class TiedHead:
         """After `go_beside` it needs `copy`, which fills other arrays from the staged version."""
         shards = self.shards
         if self._live is not None and copy is not None:
-            shards = [replace(it, array=torch.empty_like(it.array)) for it in self._live]
+            shards = [replace(it, array=torch.empty_like(it.array, device="cpu")) for it in self._live]
             copy(shards)
         for pair in zip(shards, shards[len(shards) // 2 :], strict=False):
             # A trainer may have cast only one of the two.

@@ -130,7 +130,7 @@ class Load:
         if self.map is not None and self.is_in_place:
             if self._head:
                 self._head.go_beside(self.map.shards)
-            self.shards, self._buffers = [*self.map.shards, *(self._head.shards if self._head else ())], []
+            self.shards, self._buffers = self.map.shards_and(self._head.shards if self._head else ()), []
             for it in self._reads.values():
                 it.buffers = None
             self._drafts.drop_buffers()
@@ -139,6 +139,7 @@ class Load:
         """Write only what has changed. If the map proves unfit, drop it, and run SGLang's own update."""
         assert self.map is not None
         with self._writing():
+            self.map.wait_for_the_engine()
             follower.write()
             try:
                 if (reason := self.map.why_void()) is None:

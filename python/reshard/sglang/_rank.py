@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import contextlib
 import functools
-import threading
 import time
 from collections.abc import Callable
 from typing import Any
@@ -247,10 +246,9 @@ class Rank:
         return functools.partial(self._served.settings.look_ahead, store, model)
 
     def _drop_in_place(self) -> None:
-        """A follower writes only when asked, so it needn't have ended before the model changes."""
         follower, self._follower, self._load, self._planned = self._follower, None, None, None
         if follower is not None:
-            threading.Thread(target=follower.close, name="reshard-closing", daemon=True).start()
+            follower.abandon(is_unmapped=self._served.runner.device != "cpu")
 
     def _goes_on(self, load: Load, info: reshard.Info) -> bool:
         # A model that is removed and published again has other versions under the same numbers.

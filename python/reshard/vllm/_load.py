@@ -25,8 +25,6 @@ from reshard._engines.forms import Form, ending, forms_of, quantisation_of, tens
 from reshard._engines.live import LiveFollower, Map, learn
 from reshard._engines.staging import buffers_for
 from reshard._engines.ties import TiedHead
-from reshard._shard import Views
-from reshard._torch.device import spare_buffers as _spare_buffers
 from reshard._torch.quantising.served import check_loaded
 from reshard._torch.streams.slices import Bounds, Reads, Unforeseen, sliced
 from reshard._torch.tensors.dtypes import dtype_of
@@ -124,8 +122,7 @@ class Load:
         check_loaded(info.tensors, all_reads, f"version {info.version}")
         if self.frozen and quantisation_of(config):
             self._check_checkpoint(config)
-        is_all = len(planned) == len(metas) and self._head is None and not drafts.names
-        self._copies = self._add_boxes(plan, addresses, planned.values(), device, is_all)
+        self._copies = self._add_boxes(plan, addresses, planned.values(), device)
         self._add_sliced([(it, reads[it.name]) for it in metas if it.name in reads], device)
         self._add_whole([it for it in metas if it.name not in planned and it.name not in reads])
         if _reload.is_direct(model):
@@ -255,14 +252,14 @@ class Load:
             self.reload,
             logger,
             of_all_ranks=of_all_ranks,
-            in_place=self._device.type == "cpu" and not isinstance(self.shards, Views),
+            in_place=self._device.type == "cpu",
             ahead=ahead,
         )
         self.may_learn = self.map is not None or ahead is not None
         if self.map is not None and self.is_in_place:
             if self._head:
                 self._head.go_beside(self.map.shards)
-            self.shards = [*self.map.shards, *(self._head.shards if self._head else ())]
+            self.shards = self.map.shards_and(self._head.shards if self._head else ())
             self._buffers, self._copies, self._sliced, self._whole = [], Copies([]), [], {}
             self._places, self._boxes, self._unplanned = [], [], []
             self.drafts.drop_buffers()
@@ -318,7 +315,6 @@ class Load:
         addresses: dict[tuple[str, ...], int],
         metas: Iterable[ParamMeta],
         device: torch.device,
-        is_all: bool,
     ) -> Copies:
         boxes, lives = self._boxes, []
         for meta in metas:
@@ -330,19 +326,8 @@ class Load:
                 offset_bytes = live.data_ptr() - addresses[write.module, write.tensor]
                 self._places.append(_Place(write.module, write.tensor, offset_bytes))
                 self._written.add(f"{write.module}.{write.tensor}".removeprefix("."))
-        hosts = (is_all and self._buffers_on(device, boxes)) or self._buffers_for(boxes, device)
+        hosts = self._buffers_for(boxes, device)
         return Copies([(live, host.view(live.shape)) for live, host in zip(lives, hosts, strict=True)])
-
-    def _buffers_on(self, device: torch.device, boxes: list[tuple[ParamMeta, Bounds]]) -> list[torch.Tensor]:
-        """The rank's only buffers, in the device's own memory. There are none if they can't be there."""
-        forms = []
-        for meta, box in boxes:
-            form = torch.empty([stop - start for start, stop in box], dtype=meta.dtype, device="meta")
-            forms.append(
-                reshard.Shard(self._stored(meta.name), form, [start for start, _ in box], meta.shape)
-            )
-        self.shards = _spare_buffers.on_device(forms, device) or []
-        return [it.array for it in self.shards]
 
     def _add_sliced(self, tensors: list[tuple[ParamMeta, Reads]], device: torch.device) -> None:
         self._sliced = tensors

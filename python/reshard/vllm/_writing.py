@@ -43,6 +43,7 @@ class Writing:
             if follower and follower.freeze(version) is None:
                 raise reshard.Conflict(f"version {version} is no longer staged")
             if follower:
+                load.map.wait_for_the_engine()
                 follower.write()
             try:
                 reason = "other code has loaded weights" if self._loader.has_run else load.map.why_void()

@@ -10,7 +10,6 @@ from __future__ import annotations
 import contextlib
 import functools
 import json
-import threading
 from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import replace
 from typing import Any
@@ -464,10 +463,9 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             self._follower = LiveFollower.after(old, open_reader, info, logger, look, is_written=is_written)
 
     def _drop_in_place(self) -> None:
-        """A follower writes only when asked, so it needn't have ended before the model changes."""
         follower, self._follower, self._load = self._follower, None, None
         if follower is not None:
-            threading.Thread(target=follower.close, name="reshard-closing", daemon=True).start()
+            follower.abandon(is_unmapped=self.device.type != "cpu")
 
     def _release(self) -> None:
         """Forget the pending version, and let the follower go on. That is idle, so nothing waits."""

@@ -89,20 +89,6 @@ def test_an_update_equals_a_cold_start(pair, store, model, publish, start, optio
     assert pair.run(rank.ways) == [ways, ways]
 
 
-@pytest.mark.parametrize(("way", "free_bytes"), [("repacked", 1 << 40), ("planned", 0), ("awkward", 1 << 40)])
-def test_planned_buffers_are_patched_on_a_device_with_room(pair, store, model, start, way, free_bytes):
-    pair.run(rank.boot, start, {"model": model}, **WAYS[way][0])
-    pair.run(rank.pretend_to_be_a_gpu, free_bytes)
-    trainer = llama(1).bfloat16()
-    with Publisher(store, model, trainer) as publisher:
-        for _ in range(2):
-            nudge(trainer)
-            pair.run(rank.update, publisher.publish().wait())
-    trainer.save_pretrained(start.with_name("end"))
-    assert pair.run(rank.weights) == pair.run(rank.weights_of, start.with_name("end"))
-    assert pair.run(rank.has_patched_on_the_device) == [way == "repacked"] * 2
-
-
 def test_an_update_outdates_what_layers_have_derived_from_their_weights(pair, model, publish, start):
     """Mamba's mixer keeps a cast of a weight, and vision towers resized ones, until its counter moves."""
     pair.run(rank.boot, start, {"model": model})

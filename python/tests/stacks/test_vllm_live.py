@@ -39,7 +39,15 @@ def following(ranks, store, model, export):
     publishers = []
 
     def following(
-        trainer, quantize=None, *, on_gpu=False, mode="direct", loader=None, ahead=False, **options
+        trainer,
+        quantize=None,
+        *,
+        on_gpu=False,
+        mode="direct",
+        loader=None,
+        ahead=False,
+        free_bytes=None,
+        **options,
     ):
         publishers.append(publisher := Publisher(store, model, trainer, **OPTIONS, quantize=quantize))
         start = export(publisher.publish().wait())
@@ -51,6 +59,8 @@ def following(ranks, store, model, export):
             ranks.run(live_rank.add_slots)
         if on_gpu:
             ranks.run(live_rank.keep_buffers)
+        if free_bytes is not None:
+            ranks.run(rank.pretend_to_be_a_gpu, free_bytes)
 
         def step(version=None, *, compares=True):
             ranks.run(rank.update, version := version or publisher.publish().wait())
@@ -114,6 +124,20 @@ def test_noise_alone_gives_no_map_that_a_version_would_not(ranks, following, loa
     step = following(llama(0), loader=loader, ahead=True)
     assert ways(ranks) == [way] * 2
     assert step(1) == [] and ways(ranks) == [way] * 2
+
+
+@pytest.mark.parametrize(
+    ("case", "ahead", "free_bytes"), [("padded experts", False, 1 << 40), ("FP8 blocks", True, 0)]
+)
+def test_a_gpu_is_patched_where_it_computes_once_that_is_switched_on(
+    ranks, following, case, ahead, free_bytes
+):
+    family, quantize, _, _ = CASES[case]
+    step = following(trainer := family(0), quantize, on_gpu=True, ahead=ahead, free_bytes=free_bytes)
+    for _ in range(2):
+        nudge(trainer, by=0.1)
+        assert step() == []
+    assert ways(ranks) == ["in place"] * 2 and ranks.run(rank.has_patched_on_the_device) == [True] * 2
 
 
 def test_a_loader_that_cannot_be_followed_runs_in_each_update(ranks, following):

@@ -13,7 +13,7 @@ import torch
 import reshard
 from reshard._torch.device import flat as _flat
 from reshard._torch.device import workspace as _workspace
-from reshard.torch import Part, Subscriber
+from reshard.torch import Part, Subscriber, check_gpu
 
 from . import simulated_device
 from .ranks import NoisePublisher, noise, same_bits
@@ -211,6 +211,41 @@ def test_what_was_overwritten_after_staging_is_pulled_whole(pair, to_device, har
     assert harm == "replaced" or addresses == [it.data_ptr() for it in pair.target.values()]
     pair.subscriber.fetch(pair.step())
     assert pair.is_exact() and pair.subscriber.last_read.reason is None
+
+
+@simulated
+def test_a_pause_sums_the_arrays_once_and_takes_its_steps_back_if_they_were_wrong(pair, monkeypatch):
+    sums, run = [], _flat._Runner.sum
+    monkeypatch.setattr(_flat._Runner, "sum", lambda *it: sums.append(it[2:]) or run(*it))
+    with pair.subscriber.stage(pair.step()) as staged:
+        staged.apply()
+    assert pair.is_exact() and sums and len(sums) == len(set(map(repr, sums)))
+    with pair.subscriber.stage(pair.step()) as staged:
+        bits(pair.target["w3"])[0, 0] ^= 1
+        before = [it.cpu() for it in pair.target.values()]
+        with pytest.raises(reshard.Timeout):
+            staged.apply(timeout=0)
+        assert all(same_bits(old, it.cpu()) for old, it in zip(before, pair.target.values(), strict=True))
+        staged.apply()
+    assert pair.is_exact()
+
+
+@pytest.mark.parametrize("is_right", [True, False])
+def test_a_device_starts_from_what_it_has(pair, store, model, to_device, is_right):
+    target = {name: to_device(it.cpu().t().contiguous()).t() for name, it in pair.target.items()}
+    bits(target["w3"])[5, 5] ^= int(not is_right)
+    with Subscriber(store, model, target, assume=1) as subscriber:
+        pair.subscriber.fetch(subscriber.fetch(pair.step()))
+        assert subscriber.last_read.received_bytes < pair.size / (10 if is_right else 2)
+    assert pair.is_exact() and all(
+        same_bits(it.cpu(), target[name].cpu()) for name, it in pair.target.items()
+    )
+
+
+def test_the_check_for_users_passes(store, to_device, monkeypatch, capsys):
+    monkeypatch.setattr(check_gpu, "SHAPE", (256, 512))
+    check_gpu._check(store, 3, to_device, to_device(torch.empty(1)).device)
+    assert capsys.readouterr().out.count("an engine pauses") == check_gpu.STEPS
 
 
 def flip_kept_lists(workspace, monkeypatch) -> None:

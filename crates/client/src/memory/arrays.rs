@@ -49,8 +49,8 @@ impl ViewMemory for Destinations<'_> {
         view.checksum(self).ok()
     }
 
-    fn read(&self, pieces: Pieces<'_>, piece: usize) -> Option<Vec<u8>> {
-        Some(pieces.plan.read(piece, self))
+    fn read(&self, pieces: Pieces<'_>, piece: usize) -> Result<Vec<u8>> {
+        Ok(pieces.plan.read(piece, self))
     }
 
     fn patch(

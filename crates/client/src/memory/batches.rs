@@ -69,7 +69,7 @@ pub enum Prior<'a> {
     /// Its pieces have these sums, and none is [lacking](PatchSet::lacking).
     Summed(&'a [Sum]),
     /// They had these sums, but code that may write them has run since. What is patched must be summed again, and if that
-    /// is lacking, all must be left as they were. The second sums are from [`ViewMemory::sum_apart`](super::ViewMemory::sum_apart).
+    /// is lacking, they hold no version. The second sums are from [`ViewMemory::sum_apart`](super::ViewMemory::sum_apart).
     Dated(&'a [Sum], Option<&'a [Sum]>),
     /// Nothing. If a piece turns out to be lacking, all must be left as they were.
     Unknown,
@@ -84,7 +84,7 @@ pub enum Patched {
     All,
     /// Some piece is of neither version.
     Lacking {
-        /// Whether others have been written. That may happen only with [`Prior::Shared`].
+        /// Whether others have been written. That may happen only on a device, or with [`Prior::Shared`].
         is_torn: bool,
     },
 }

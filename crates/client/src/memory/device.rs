@@ -42,6 +42,9 @@ pub trait Device: Send + Sync {
 
     /// Runs batches that it has kept, and gives the totals of each.
     fn run_kept(&self, batches: &[Self::Kept]) -> Result<Vec<Vec<i64>>>;
+
+    /// Copies the arrays' bytes from this place in their span to the host.
+    fn download(&self, start: u64, bytes: &mut [u8]) -> Result<()>;
 }
 
 /// Arrays on a device, as a reader's memory. The host keeps no copy of them.
@@ -121,11 +124,12 @@ impl<D: Device> DeviceMemory<D> {
         pieces: Pieces<'_>,
         patches: &PatchSet,
         found: &[Sum],
-        sink: Sink<'_>,
+        (sink, is_undoing): (Sink<'_>, bool),
     ) -> Result<()> {
         let (plan, next, outcome) = (pieces.plan, AtomicUsize::new(0), Mutex::new(Ok(())));
         let work = || {
-            let mut batcher = StepBatcher::new(self.device.scratch_bytes(), sink);
+            let batcher = StepBatcher::new(self.device.scratch_bytes(), sink);
+            let mut batcher = if is_undoing { batcher.undoing() } else { batcher };
             while let Some(&piece) = plan.memory_order().get(next.fetch_add(1, Relaxed)) {
                 if let Patch::Cuts(cuts) = &patches.pieces[piece]
                     && found[piece] != patches.target[piece]
@@ -153,7 +157,7 @@ impl<D: Device> DeviceMemory<D> {
         let loaded = self.loaded.lock().take_if(|loaded| loaded.is_of(patches));
         match loaded.and_then(|loaded| loaded.kept).filter(|_| (0..found.len()).all(is_as_loaded)) {
             Some(kept) if self.device.are_sound(&kept)? => drop(self.device.run_kept(&kept)?),
-            _ => self.batch_steps(pieces, patches, found, &run)?,
+            _ => self.batch_steps(pieces, patches, found, (&run, false))?,
         }
         let whole = patches.pieces.iter().enumerate().filter_map(|(piece, patch)| match patch {
             Patch::Whole(bytes) if found[piece] != patches.target[piece] => Some((piece, &bytes[..])),
@@ -208,7 +212,7 @@ impl<D: Device> ViewMemory for DeviceMemory<D> {
         *loaded = None;
         let kept = Mutex::new(Vec::new());
         let keep = |batch: &Batch| self.device.keep(batch).map(|there| kept.lock().push(there));
-        let has_fit = unless_full(self.batch_steps(pieces, patches, &patches.base, &keep))?;
+        let has_fit = unless_full(self.batch_steps(pieces, patches, &patches.base, (&keep, false)))?;
         *loaded =
             Some(Loaded { patches: Arc::downgrade(patches), kept: has_fit.map(|()| kept.into_inner()) });
         Ok(())
@@ -223,6 +227,10 @@ impl<D: Device> ViewMemory for DeviceMemory<D> {
         Ok(only.map(|only| only.iter().map(|&piece| all[piece]).collect()).unwrap_or(all))
     }
 
+    fn read(&self, pieces: Pieces<'_>, piece: usize) -> Result<Vec<u8>> {
+        pieces.plan.read_from_device(piece, &self.arrays, |start, bytes| self.device.download(start, bytes))
+    }
+
     fn patch(
         &mut self,
         pieces: Pieces<'_>,
@@ -230,9 +238,13 @@ impl<D: Device> ViewMemory for DeviceMemory<D> {
         prior: Prior<'_>,
     ) -> Result<Patched, WriteError> {
         pieces.plan.check_device(&self.arrays)?;
+        let can_be_undone =
+            matches!(prior, Prior::Unknown) && patches.pieces.iter().all(|it| matches!(it, Patch::Cuts(_)));
+        // The one sum comes after the write. Steps are added, so it is right only if the arrays were right before.
         let found = match prior {
-            Prior::Summed(found) => found,
-            Prior::Dated(..) | Prior::Unknown => &self.sum(pieces, None)?,
+            Prior::Summed(found) | Prior::Dated(found, _) => found,
+            Prior::Unknown if can_be_undone => &patches.base,
+            Prior::Unknown => &self.sum(pieces, None)?,
             Prior::Shared => {
                 return Err(Error::invalid("a device's memory can't be patched as shared").into());
             }
@@ -241,9 +253,12 @@ impl<D: Device> ViewMemory for DeviceMemory<D> {
             return Ok(Patched::Lacking { is_torn: false });
         }
         self.write(pieces, patches, found).map_err(WriteError::torn)?;
-        // Nothing tells whether another process has this memory too, and has added the same steps.
         let is_exact = self.sum(pieces, None).map_err(WriteError::torn)?[..] == patches.target[..];
-        Ok(if is_exact { Patched::All } else { Patched::Lacking { is_torn: true } })
+        if !is_exact && can_be_undone {
+            let run = |batch: &Batch| self.device.run(batch).map(drop);
+            self.batch_steps(pieces, patches, found, (&run, true)).map_err(WriteError::torn)?;
+        }
+        Ok(if is_exact { Patched::All } else { Patched::Lacking { is_torn: !can_be_undone } })
     }
 
     fn copy(&mut self, window: &Window<'_>) -> Result<(), WriteError> {

@@ -13,7 +13,7 @@ mod threads;
 
 use std::{ops::Range, sync::Arc};
 
-use reshard_base::Result;
+use reshard_base::{Error, Result};
 use reshard_memory::Sharing;
 use reshard_plan::{Sum, View};
 
@@ -74,10 +74,9 @@ pub trait ViewMemory: Send + Sync {
         None
     }
 
-    /// One piece's packed bytes, if the host can read them. Only [`Reader::assume`](crate::Reader::assume) asks, after
-    /// [`Self::fits`].
-    fn read(&self, _pieces: Pieces<'_>, _piece: usize) -> Option<Vec<u8>> {
-        None
+    /// One piece's packed bytes. Only [`Reader::assume`](crate::Reader::assume) asks, after [`Self::fits`].
+    fn read(&self, _pieces: Pieces<'_>, _piece: usize) -> Result<Vec<u8>> {
+        Err(Error::invalid("its arrays can't be read back"))
     }
 
     /// Brings each piece to the patches' target. It adds a patch's cuts only to a piece that has the base's sum, and

@@ -33,10 +33,9 @@ pub(super) async fn assume(
 
     let (plan, all) = (pieces.plan, bound.all_pieces());
     let read = |piece| arrays.read(pieces, piece);
-    let own =
-        pieces.threads.map(all.len(), |piece| Some(Fingerprint::of(plan.stencil(piece), &read(piece)?)));
-    let own: Option<Vec<_>> = own.into_iter().collect();
-    let own = own.ok_or_else(|| Error::invalid("its arrays are patched on a device"))?;
+    let fingerprint = |piece| read(piece).map(|bytes| Fingerprint::of(plan.stencil(piece), &bytes));
+    let own = pieces.threads.map(all.len(), |piece| Some(fingerprint(piece)));
+    let own: Vec<_> = own.into_iter().flatten().collect::<Result<_>>()?;
     let stencils = all.iter().map(|&piece| (plan.extents()[piece], plan.stencil(piece).clone()));
     let sources = (session, source.keepers().await);
     let stored = pull_fingerprints(sources, model, (id, selector), &resolved, stencils.collect()).await?;
@@ -54,7 +53,7 @@ pub(super) async fn assume(
         let is_right = |piece, bytes: &[u8]| Fingerprint::of(plan.stencil(piece), bytes) == stored[piece];
         let bytes = |piece| match differing.binary_search(&piece) {
             Ok(at) => pulled.get(at).map(|bytes| bytes.to_vec()),
-            Err(_) => read(piece).filter(|bytes| is_right(piece, bytes)),
+            Err(_) => read(piece).ok().filter(|bytes| is_right(piece, bytes)),
         };
         Base::Mirror(Arc::new(Mirror::of_pieces(&bound, state, bytes)?))
     } else {

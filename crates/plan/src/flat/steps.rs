@@ -20,6 +20,8 @@ struct Changes {
 /// Makes the batches that patch some pieces.
 pub struct StepBatcher<'a> {
     limit: usize,
+    /// It is -1 for batches that undo.
+    sign: i64,
     sink: Sink<'a>,
     /// For lanes of 1, 2 and 4 bytes.
     widths: [Changes; 3],
@@ -32,7 +34,20 @@ impl<'a> StepBatcher<'a> {
     /// One with no changes yet.
     pub fn new(scratch_bytes: usize, sink: Sink<'a>) -> Self {
         let limit = scratch_bytes / SCRATCH_PER_CHANGE;
-        Self { limit, sink, widths: Default::default(), count: 0, batch: Batch::default(), outcome: Ok(()) }
+        Self {
+            limit,
+            sign: 1,
+            sink,
+            widths: Default::default(),
+            count: 0,
+            batch: Batch::default(),
+            outcome: Ok(()),
+        }
+    }
+
+    /// Its batches take the steps away again, whatever the elements were.
+    pub fn undoing(self) -> Self {
+        Self { sign: -1, ..self }
     }
 
     /// Adds a step to the lane of `1 << shift` bytes that lies so many bytes from the origin.
@@ -40,7 +55,7 @@ impl<'a> StepBatcher<'a> {
     pub(crate) fn add(&mut self, shift: u32, offset: u64, step: i64) {
         let (changes, index) = (&mut self.widths[shift as usize], (offset >> shift) as i64);
         changes.gaps.push(index - std::mem::replace(&mut changes.last, index));
-        changes.steps.push(step as u32);
+        changes.steps.push((step * self.sign) as u32);
         self.count += 1;
         if self.count == self.limit {
             self.send();

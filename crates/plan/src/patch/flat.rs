@@ -81,6 +81,30 @@ impl PatchPlan {
         })
     }
 
+    /// [`Self::read`] for a device. `download` fills a buffer from so many bytes past the arrays' origin.
+    pub fn read_from_device(
+        &self,
+        piece: usize,
+        arrays: &DeviceArrays,
+        mut download: impl FnMut(u64, &mut [u8]) -> Result<()>,
+    ) -> Result<Vec<u8>> {
+        let (mut packed, mut span) = (vec![0; self.stencil(piece).bytes() as usize], Vec::new());
+        self.for_device_boxes(piece, arrays, |&Stretch { part, holders, first }, boxes| {
+            let axes = Vec::from_iter(boxes.size().into_iter().zip(boxes.strides()));
+            let last: u64 = axes.iter().map(|(count, stride)| (count - 1) * stride).sum();
+            span.resize(last as usize + boxes.element_bytes(), 0);
+            boxes.addresses().enumerate().try_for_each(|(at, address)| {
+                download(address - arrays.origin(), &mut span)?;
+                let (axes, start) = (axes.iter().copied(), std::iter::once(0));
+                let read = Boxes::in_buffer(Buffer::of(&span), boxes.element_bytes(), axes, start, [0]);
+                let one = Stretch { part, holders: &holders[at..=at], first: first + at };
+                one.in_buffer(Buffer::of_mut(&mut packed), 0).fill_from(&read, None);
+                Ok(())
+            })
+        })?;
+        Ok(packed)
+    }
+
     /// Makes the batches that replace some pieces by their packed bytes.
     pub fn batch_fills<'a>(
         &self,

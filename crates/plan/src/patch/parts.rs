@@ -7,9 +7,10 @@ use smallvec::SmallVec;
 use crate::{
     Plan, View,
     codec::OrderedMap,
+    fold::{Fold, Pane},
     kernel::Packing,
     layout::Slot,
-    region::{self, Dims, Region},
+    region::{self, Region},
     selection::Take,
     slab::Slab,
     sweep::Sweep,
@@ -79,8 +80,10 @@ impl Part {
 pub(super) struct Holders {
     pub all: Vec<Holder>,
     /// For each group, the arrays' distinct boxes, and for each box a range of `all` in the order of position.
-    groups: Vec<(Sweep, Vec<Range<usize>>)>,
+    groups: Vec<(Sweep, Vec<Alike>)>,
 }
+
+type Alike = (Range<usize>, Fold);
 
 impl Holders {
     /// The arrays of a view, unless it casts or its shards aren't one to one with the plan's bytes.
@@ -112,7 +115,9 @@ impl Holders {
         let mut holders = Self { all: Vec::new(), groups: Vec::new() };
         for boxes in by_group {
             let regions = boxes.keys().map(|&number| view.boxes[number as usize].0.clone()).collect();
-            let ranges = boxes.into_values().map(|alike| holders.add(alike)).collect();
+            let fold = |number: u32| view.boxes[number as usize].2.clone();
+            let ranges =
+                boxes.into_iter().map(|(number, alike)| (holders.add(alike), fold(number))).collect();
             holders.groups.push((Sweep::new(regions), ranges));
         }
         staged.next().is_none().then_some(holders)
@@ -124,7 +129,9 @@ impl Holders {
         for group in &plan.selection.groups {
             let holder = |(&member, position)| Holder { position, member, shard: 0 };
             let range = holders.add(group.members.iter().zip(0..).map(holder));
-            holders.groups.push((group.boxes.clone(), vec![range; group.boxes.boxes().len()]));
+            holders
+                .groups
+                .push((group.boxes.clone(), vec![(range, Fold::default()); group.boxes.boxes().len()]));
         }
         holders
     }
@@ -145,7 +152,7 @@ impl Holders {
     fn add_parts(&self, slab: &Slab<'_>, piece: PieceStart, parts: &mut Vec<Part>) {
         let (boxes, ranges) = &self.groups[slab.take.group as usize];
         for index in boxes.overlapping(&slab.region) {
-            let range = &ranges[index];
+            let ((range, fold), array) = (&ranges[index], &boxes.boxes()[index]);
             let before = |position| {
                 range.start + self.all[range.clone()].partition_point(|holder| holder.position < position)
             };
@@ -159,7 +166,9 @@ impl Holders {
                 } else {
                     rest.len()
                 };
-                parts.push(piece.part(slab, &boxes.boxes()[index], start..start + count, first.position));
+                fold.for_panes(array, slab.region.intersect(array).expect("they overlap"), |pane| {
+                    parts.push(piece.part(slab, (pane, fold), start..start + count, first.position));
+                });
                 start += count;
             }
         }
@@ -174,18 +183,24 @@ struct PieceStart {
 }
 
 impl PieceStart {
-    /// What arrays with this box hold of a slab, for the tensors from `position` on.
-    fn part(self, slab: &Slab<'_>, array: &Region, holders: Range<usize>, position: u32) -> Part {
+    /// A pane of a slab, for the tensors from `position` on.
+    fn part(
+        self,
+        slab: &Slab<'_>,
+        (pane, fold): (Pane, &Fold),
+        holders: Range<usize>,
+        position: u32,
+    ) -> Part {
         let Take { element_bytes, cell_region, block_offset, first_member, .. } = slab.take;
-        let common = slab.region.intersect(array).expect("they overlap");
+        let Pane { region: common, origin, size } = pane;
         let (packed_strides, staged) = slab.locate(&common);
         let extent_strides = region::strides(&cell_region.size(), *element_bytes);
         let (packed_stride, member_bytes) = (slab.box_bytes(), cell_region.volume() * element_bytes);
         let packed = staged - self.staged + u64::from(position - slab.positions.start) * packed_stride;
         let in_snapshot = block_offset + region::dot(&common.origin_in(cell_region), &extent_strides);
-        let origin: Dims = common.origin_in(array);
+        let (packed_strides, extent_strides) = (fold.strides(&packed_strides), fold.strides(&extent_strides));
         let axis = |axis: usize| Axis {
-            count: common.0[axis].len() as u32,
+            count: size[axis] as u32,
             packed: packed_strides[axis] as u32,
             extent: extent_strides[axis] as u32,
             origin: origin[axis],
@@ -198,7 +213,7 @@ impl PieceStart {
             extent: in_snapshot.wrapping_sub(self.extent_offset + u64::from(*first_member) * member_bytes)
                 as u32,
             member_bytes: member_bytes as u32,
-            axes: (0..common.dims()).rev().map(axis).collect(),
+            axes: (0..size.len()).rev().map(axis).collect(),
         }
     }
 }

@@ -104,9 +104,11 @@ pub fn indices(size: &[u64]) -> impl Iterator<Item = Vec<u64>> {
 
 /// The tensor's index for an index of a shard's array.
 pub fn in_tensor(shard: &Shard, index: &[u64]) -> Vec<u64> {
+    let size = shard.box_size.as_ref().unwrap_or(&shard.size);
+    let mut number = index.iter().zip(&shard.size).fold(0, |number, (at, len)| number * len + at);
+    let mut index = shard.offset.clone().unwrap_or(vec![0; size.len()]);
+    for (at, len) in index.iter_mut().zip(size).rev() {
+        (*at, number) = (*at + number % len, number / len);
+    }
     index
-        .iter()
-        .enumerate()
-        .map(|(axis, at)| at + shard.offset.as_ref().map_or(0, |offset| offset[axis]))
-        .collect()
 }

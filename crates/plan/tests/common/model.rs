@@ -61,16 +61,27 @@ impl Model {
                 let (offset, size) = if random.u8(..4) == 0 { &fresh } else { &*usual };
                 let shard =
                     Shard::part(&tensor.name, or_cast(random, tensor.dtype), &tensor.size, offset, size);
-                view.push(Shard {
-                    cast: true,
-                    shape: shard.shape.clone().filter(|_| random.bool()),
-                    ..shard
-                });
+                let shape = shard.shape.clone().filter(|_| random.bool());
+                view.push(or_folded(random, Shard { cast: true, shape, ..shard }));
             }
         }
         random.shuffle(&mut view);
         view
     }
+}
+
+/// Its array may split some axes.
+pub fn or_folded(random: &mut Rng, shard: Shard) -> Shard {
+    let mut size = shard.size.clone();
+    for _ in 0..if size.is_empty() || random.bool() { 0 } else { random.usize(..=MAX_DIMS - size.len()) } {
+        let axis = random.usize(..size.len());
+        let factors = Vec::from_iter((2..size[axis]).filter(|it| size[axis].is_multiple_of(*it)));
+        if let Some(factor) = random.choice(factors) {
+            size[axis] /= factor;
+            size.insert(axis, factor);
+        }
+    }
+    Shard { box_size: (size != shard.size).then_some(shard.size), size, ..shard }
 }
 
 fn or_cast(random: &mut Rng, dtype: DType) -> DType {

@@ -92,7 +92,8 @@ class LiveFollower(Follower):
             if self._is_open:
                 self._reader.close()
         self._thread.join()
-        self._ready = None
+        with self._opening:
+            self._ready = None
 
     def _staged(self) -> _Ready:
         if self._ready is None:

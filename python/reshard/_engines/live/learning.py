@@ -11,6 +11,7 @@ import torch
 import reshard
 from reshard import Shard
 from reshard._collector import uncollected
+from reshard._torch.device.workspace import is_switched_on, workspace_on
 from reshard._torch.tensors.dtypes import dtype_of
 
 from .attributes import lessons_of
@@ -48,16 +49,20 @@ def learn(
     reach with what it had before. If any rank fails, all call `restore` and return None.
 
     Args:
-        in_place: Whether a reader can patch the model's own memory.
+        in_place: Whether the model is in host memory. A GPU's is patched only if that is switched on.
         ahead: For a model that has no weights, a version that is yet to come. A second noise takes its place,
             so the buffers stay untouched, and the model ends with no weights.
     """
+
+    device = next(model.parameters(), torch.empty(0)).device
+    workspace = workspace_on(device, sum(it.array.nbytes for it in buffers)) if is_switched_on() else None
+    in_place |= workspace is not None
 
     def attempt(values: Values, release: Callable[[], None]) -> tuple[Map | None, str | None]:
         def make(even: Collection[str], fixed: Collection[str]) -> Map:
             release()
             tape = _recorded(info, values, load, even, fixed)
-            return Map(tape, model, info, buffers, values, fixed, in_place=in_place)
+            return Map(tape, model, info, buffers, values, fixed, in_place=in_place, workspace=workspace)
 
         return _checked(model, info, make, restore if ahead is None else lambda: None, of_all_ranks)
 

@@ -12,6 +12,8 @@ import torch
 
 import reshard
 from reshard import Shard
+from reshard._shard import Views
+from reshard._torch.device.workspace import Workspace
 from reshard._torch.tensors.dtypes import dtype_of
 
 from .. import progress
@@ -21,7 +23,7 @@ from .flow import Part, parts_of
 from .reachable import Addresses, reachable
 from .replay import Reads, Replay, chains_of
 from .shards import alone, apart, by_tensor, cover, fill, reads_of
-from .strided import Copy
+from .strided import Box, Copy
 from .tape import Tape, Unfollowable
 from .views import ends_of, tensor_on
 
@@ -56,8 +58,10 @@ class Map:
         fixed: Collection[str],
         *,
         in_place: bool,
+        workspace: Workspace | None,
     ) -> None:
-        """Its shards start with these values."""
+        """Its shards start with these values. With a `workspace`, they are all on its device."""
+        self._workspace, self._home = workspace, workspace.device if workspace else torch.device("cpu")
         # A loader's cycles may still have what it has dropped.
         gc.collect()
         self._storages, self._info, self.is_in_place = tape.survivors(), info, in_place
@@ -94,6 +98,15 @@ class Map:
         # Some layers cache what they derive from a weight until its version counter moves.
         self._parameters = [it for it in model.parameters() if tape.knows(it)]
 
+    def shards_and(self, others: Iterable[Shard]) -> list[Shard]:
+        """For a reader that also fills others, which are where the shards are."""
+        return Views([*self.shards, *others], self._workspace)
+
+    def wait_for_the_engine(self) -> None:
+        """A reader has a stream of its own, and a step may still be queued on the engine's."""
+        for device in self._devices:
+            torch.accelerator.synchronize(device)
+
     def has_moved(self) -> bool:
         """Whether the engine has replaced some memory, whose old self would pass its sums for ever."""
         return self._addresses.have_moved()
@@ -123,8 +136,7 @@ class Map:
             progress.note()
             if not replay.run():
                 diverged |= replay.names
-        for device in self._devices:
-            torch.accelerator.synchronize(device)
+        self.wait_for_the_engine()
         torch.autograd.graph.increment_version(self._parameters)
         if diverged:
             raise Diverged(diverged)
@@ -145,11 +157,8 @@ class Map:
             tensor, own = self._info.tensors[name], None
             if self.is_in_place and at in part.flow.homes:
                 (boxes, copies), dtype = part.flow.homes[at], dtype_of(tensor)
-                arrays = (
-                    (it, flat(memory, dtype).as_strided(it.size, it.strides, it.place))
-                    for memory, it in boxes
-                )
-                own = [Shard(name, array, it.offset, tensor.shape) for it, array in arrays]
+                own = [_shard(tensor, it, flat(memory, dtype)) for memory, it in boxes]
+                own = own if all(it.array.device == self._home for it in own) else None
             if own is None or (self._keeps_all and not cover(own, buffers.get(name, ()))):
                 own, copies = self._buffered(name, buffers, values), part.flow.kept.get(at, [])
             else:
@@ -169,7 +178,7 @@ class Map:
     def _buffered(self, name: str, buffers: dict[str, list[Shard]], values: Values) -> list[Shard]:
         self.buffered.append(name)
         own = apart(buffers.get(name, ()))
-        own = list(map(alone, own)) if self.is_in_place else own
+        own = [alone(it, self._home) for it in own] if self.is_in_place else own
         fill(own, [it for it in values(name) if it not in buffers.get(name, ())])
         return own
 
@@ -184,6 +193,11 @@ def listed(names: Collection[str]) -> str:
     """The first few, for a log."""
     first = sorted(names)[:4]
     return ", ".join(map(repr, first)) + (f" and {len(names) - 4} more" if len(names) > 4 else "")
+
+
+def _shard(tensor: reshard.TensorInfo, box: Box, memory: torch.Tensor) -> Shard:
+    array, size = memory.as_strided(box.shape, box.strides, box.place), box.size
+    return Shard(tensor.name, array, box.offset, tensor.shape, size=None if size == box.shape else size)
 
 
 def _bytes(shard: Shard) -> torch.Tensor:

@@ -4,16 +4,17 @@ from __future__ import annotations
 
 import functools
 import itertools
+import math
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, TypeAlias
 
 import torch
 from torch.utils._pytree import tree_map_only
 
-from reshard._torch.tensors.origins import Computes, Uneven
+from reshard._torch.tensors.origins import CACHED_AXES, Computes, Uneven
 from reshard._torch.tensors.tracing import cuts_of, stand_in
 
-from .strided import Copy, Dim, between, copy_of, strides_of
+from .strided import Copy, Dim, between, copy_of, digits_of, strides_of
 
 #: They may give a copy of their first argument, and their result has its elements in order.
 COPIES = {"clone", "_to_copy", "to", "contiguous", "reshape", "flatten"}
@@ -30,7 +31,7 @@ def moves_of(
     """For an operation that has just filled `to`. It is None if that has computed."""
     rule = _RULES.get(name)
     try:
-        moves = None if rule is None or "out" in kwargs else rule(function, args, kwargs, to)
+        moves = None if rule is None else rule(function, args, kwargs, to)
     except Computes:
         return None
     return (
@@ -59,6 +60,8 @@ def _padded(_function: Any, args: Sequence[Any], _kwargs: Any, to: torch.Tensor)
 
 def _traced(function: Any, args: Sequence[Any], kwargs: Mapping[str, Any], to: torch.Tensor) -> Moves:
     """Make the move on stand-ins, as for a trainer's export."""
+    if "out" in kwargs:
+        raise Computes("it writes to older memory")
     given: list[torch.Tensor] = []
 
     def standing_in(it: torch.Tensor) -> torch.Tensor:
@@ -78,6 +81,43 @@ def _traced(function: Any, args: Sequence[Any], kwargs: Mapping[str, Any], to: t
             place = int(to.storage_offset()) + _distance(box.offset, to)
             moves.append((read, between(to.itemsize, box.size, (start, strides), (place, to.stride()))))
     return moves
+
+
+def _picked(function: Any, args: Sequence[Any], kwargs: Mapping[str, Any], to: torch.Tensor) -> Moves:
+    """Kernels shuffle an axis by reordering the digits of its indices, which is one copy with more axes."""
+    read, axis, index = args if len(args) == 3 else (args[0], len(args[1]) - 1, args[1][-1])
+    if (
+        index.ndim != 1
+        or index.dtype not in (torch.int32, torch.int64)
+        or to.ndim != read.ndim
+        or not read.ndim
+    ):
+        return _traced(function, args, kwargs, to)
+    if len(args) == 2 and any(it is not None for it in args[1][:-1]):
+        return _traced(function, args, kwargs, to)
+    table = tuple(it % read.shape[axis] for it in index.tolist())
+    if (runs := _rising(table)) is None:
+        return _traced(function, args, kwargs, to)
+    size, axis, (starts, digits) = to.itemsize, axis % to.ndim, runs
+    axes = [
+        (count, size * a, size * b) for count, a, b in zip(to.shape, read.stride(), to.stride(), strict=True)
+    ]
+    _, along, onto = axes.pop(axis)
+    dims = [(size, 1, 1), *axes, *((count, step * along, unit * onto) for count, step, unit in digits)]
+    first, place = size * int(read.storage_offset()), size * int(to.storage_offset())
+    return [(read, copy_of(first + table[at] * along, place + at * onto, dims)) for at in starts]
+
+
+@functools.lru_cache(CACHED_AXES)
+def _rising(table: tuple[int, ...]) -> tuple[list[int], list[Dim]] | None:
+    """A table's rising digits, and where they start. No stride may be negative, so the others are counted."""
+    try:
+        found = digits_of(table)
+    except Uneven:
+        return None
+    digits = [(*it, math.prod(count for count, _ in found[:at])) for at, it in enumerate(found)]
+    falling = [range(0, count * unit, unit) for count, step, unit in digits if step < 0]
+    return list(map(sum, itertools.product(*falling))), [it for it in digits if it[1] >= 0]
 
 
 def _distance(index: Sequence[int], tensor: torch.Tensor) -> int:
@@ -111,13 +151,9 @@ def _probed(
         raise Computes("it is no permutation")
     dims = [(2, 1, 1)]
     for stride, (first, end) in zip(strides, itertools.pairwise(ends), strict=True):
-        table = [0, *(places[it] for it in range(first, end))]
-        while len(table) > 1:
-            count = next((at for at, it in enumerate(table) if it != at * table[1]), len(table))
-            if table != [outer + inner for outer in table[::count] for inner in table[:count]]:
-                raise Uneven("it needs a table of offsets")
-            dims.append((count, 2 * stride, 2 * table[1]))
-            table, stride = table[::count], stride * count
+        for count, step in digits_of([0, *(places[it] for it in range(first, end))]):
+            dims.append((count, 2 * stride, 2 * step))
+            stride *= count
     return dims
 
 
@@ -126,5 +162,6 @@ _RULES: dict[str, Callable[[Any, Sequence[Any], Mapping[str, Any], torch.Tensor]
     "constant_pad_nd": _padded,
     "prepack_moe_weight": _repacked,
     **dict.fromkeys(COPIES, _copied),
-    **dict.fromkeys(("cat", "stack", "index", "index_select"), _traced),
+    **dict.fromkeys(("cat", "stack"), _traced),
+    **dict.fromkeys(("index", "index_select"), _picked),
 }

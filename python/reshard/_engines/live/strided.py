@@ -15,6 +15,8 @@ from reshard._torch.tensors.origins import CACHED_AXES, Uneven
 
 #: A count, and the strides of what is read and of what is written.
 Dim: TypeAlias = tuple[int, int, int]
+#: The most axes that a reader's array may have.
+MAX_AXES = 8
 
 
 class Copy(NamedTuple):
@@ -48,6 +50,8 @@ class Box(NamedTuple):
     offset: tuple[int, ...]
     size: tuple[int, ...]
     place: int
+    #: Those of an array that has one or more axes for each of the box's.
+    shape: tuple[int, ...]
     strides: tuple[int, ...]
 
 
@@ -135,24 +139,54 @@ def boxes_of(copy: Copy, shape: Sequence[int], size: int, most: int) -> list[Box
     """A copy out of a contiguous tensor as boxes of that. It raises `Uneven` if they are over `most`."""
     back, axes = copy.inverse(), [stride * size for stride in strides_of(shape)]
     units, found = _units(back, also=(size, *axes)), list[Box]()
-    own = [units.index(it) for it in axes]
-    outer = [at for at, it in enumerate(units) if it >= size and it not in axes]
+    # For each of the tensor's axes, its digits from the lowest.
+    own = [
+        [at for at, it in enumerate(units) if unit <= it < unit * length]
+        for unit, length in zip(axes, shape, strict=True)
+    ]
     for it in _digits(back, units):
-        is_whole = size == 1 or (units[1], it.ranges[0], it.steps[0]) == (size, range(size), 1)
+        is_whole = size == 1 or (units[1:2], it.ranges[0], it.steps[0]) == ([size], range(size), 1)
         if not is_whole or any(step % size for step in (it.other, *it.steps[size > 1 :])):
             raise Uneven("it parts an element's bytes")
-        if len(found) + math.prod(len(it.ranges[at]) for at in outer) > most:
+        inner = [_adjoining(digits, it.ranges, units) for digits in own]
+        outer = [at for digits, joined in zip(own, inner, strict=True) for at in digits[len(joined) :]]
+        folded = [
+            [(len(it.ranges[at]), it.steps[at] // size) for at in joined[::-1] if len(it.ranges[at]) > 1]
+            or [(1, 1)]
+            for joined in inner
+        ]
+        lengths, strides = (tuple(dim[at] for axis in folded for dim in axis) for at in (0, 1))
+        if len(lengths) > MAX_AXES or len(found) + math.prod(len(it.ranges[at]) for at in outer) > most:
             raise Uneven("its layout needs a table of offsets")
-        counts = tuple(len(it.ranges[at]) if length > 1 else 1 for at, length in zip(own, shape, strict=True))
-        strides = tuple(it.steps[at] // size or 1 for at in own)
+        counts = tuple(math.prod(count for count, _ in axis) for axis in folded)
         for chosen in itertools.product(*(it.ranges[at] for at in outer)):
             ranges = list(it.ranges)
             for at, digit in zip(outer, chosen, strict=True):
                 ranges[at] = range(digit, digit + 1)
             first = sum(digits.start * unit for digits, unit in zip(ranges, units, strict=True))
             offset = tuple(first // unit % length for unit, length in zip(axes, shape, strict=True))
-            found.append(Box(offset, counts, it.other_at(ranges) // size, strides))
+            found.append(Box(offset, counts, it.other_at(ranges) // size, lengths, strides))
     return found
+
+
+def digits_of(table: Sequence[int]) -> list[tuple[int, int]]:
+    """The counts and steps, from the lowest digit, that give a table's offsets from its first."""
+    table, found = [it - table[0] for it in table], []
+    while len(table) > 1:
+        count = next((at for at, it in enumerate(table) if it != at * table[1]), len(table))
+        if table != [outer + inner for outer in table[::count] for inner in table[:count]]:
+            raise Uneven("it needs a table of offsets")
+        found.append((count, table[1]))
+        table = table[::count]
+    return found
+
+
+def _adjoining(digits: list[int], ranges: Sequence[range], units: list[int]) -> list[int]:
+    """Those of an axis's lowest digits whose ranges together are one range of it."""
+    for count, (at, higher) in enumerate(itertools.pairwise(digits), 1):
+        if len(ranges[at]) * units[at] < units[higher]:
+            return digits[:count]
+    return digits
 
 
 def _is_run_around(run: Copy, copy: Copy) -> bool:

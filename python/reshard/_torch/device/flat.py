@@ -94,6 +94,10 @@ class Space:
         with self._workspace.turn, self._workspace.working():
             return [_Runner(self, Scratch(self._workspace.scratch), batch).run() for batch in batches]
 
+    def download(self, start: int, lent: Lent) -> None:
+        with self._workspace.working():
+            download(self.arrays()[start : start + lent[1]], on_host(lent))
+
     def memory(self) -> torch.Tensor:
         """What is summed and written."""
         return self.arrays()
