@@ -27,4 +27,4 @@ The reader now remembers the sums of its wrong pieces, and compares them with bo
 
 - A store reads an extent once for each distinct stencil, unless its cache still has the extent. It doesn't batch the stencils of different readers.
 - A reader asks the stores itself, so one that has only its node's socket reads whole, after 10 s.
-- Arrays that are patched on a device, or filled through a module's own loading code, can't be read back. Nor can a cast be undone.
+- Arrays that are filled through a module's own loading code, can't be read back. Nor can a cast be undone.

@@ -18,7 +18,7 @@ from ._engines import access, least_step, progress
 from ._engines.asgi import App, Receive, Scope, Send, body_of, fields_of, reply, route_of
 from ._engines.readiness import Loaded, Note, Readiness, is_hung
 from ._engines.shared import SharedQuestion
-from ._engines.starting import STARTS_EMPTY
+from ._engines.starting import OWN_CALL, STARTS_EMPTY
 from ._errors import Conflict, Timeout
 from ._following import Running
 
@@ -233,8 +233,8 @@ class Followed(ABC):
         if least_step.HEADER.encode() in headers and not self._checks_steps:
             return "this engine's adapter can't tell an answer's step, so leave X-Reshard-Min-Step out"
         self._is_empty &= not self._readiness.has_a_version()
-        needs = NEEDS_VERSION.encode() in headers or (self._is_empty and scope["method"] == "POST")
-        if not needs or self._readiness.has_a_version():
+        is_early = self._is_empty and scope["method"] == "POST" and OWN_CALL.encode() not in headers
+        if not (is_early or NEEDS_VERSION.encode() in headers) or self._readiness.has_a_version():
             return None
         # Another process may have loaded one.
         await self._readiness.look(self.engine(scope), STATUS_WAITS_S)

@@ -167,7 +167,8 @@ fn disjoint_view(random: &mut Rng, model: &Model) -> Vec<Shard> {
         let cutting = &mut Rng::with_seed(usual_seed ^ u64::from(random.u8(..4) == 0));
         let (cells, takes_all) = (random_cut(cutting, &tensor.size, 1), usual_seed % 3 == 0);
         let is_wanted = random.u8(..6) != 0;
-        for ((offset, size), _) in cells.into_iter().filter(|_| is_wanted && (takes_all || cutting.bool())) {
+        let cells = Vec::from_iter(cells.into_iter().filter(|_| is_wanted && (takes_all || cutting.bool())));
+        for ((offset, size), _) in cells {
             view.push(or_folded(
                 cutting,
                 Shard::part(&tensor.name, tensor.dtype, &tensor.size, &offset, &size),

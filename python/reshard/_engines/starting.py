@@ -21,6 +21,8 @@ from pathlib import Path
 FORMAT = "reshard"
 #: It tells each process of the HTTP server that the weights are random until the first version.
 STARTS_EMPTY = "RESHARD_INTERNAL_STARTS_EMPTY"
+#: The header of a request that the server makes of itself, such as its warm-up, which needs no version.
+OWN_CALL = "x-reshard-own-call"
 #: What `--model-loader-extra-config` may give to `reshard follow`.
 OPTIONS = ("pin", "name", "max_behind", "max_paused", "running", "timeout")
 #: The pause before a follower that was killed is started again.

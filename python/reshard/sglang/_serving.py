@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import functools
+import os
 import sys
 import time
 import uuid
@@ -22,13 +23,17 @@ from reshard._engines.bell import listening
 from reshard._engines.least_step import Weights, weights_of
 from reshard._engines.polling import pause_after
 from reshard._engines.shared import SharedQuestion
+from reshard._engines.starting import STARTS_EMPTY
 
 from ._calls import Report, ReshardCall, ReshardReports
 from ._labels import GATE
 from ._openai import labelling
+from ._starting import OwnCalls
 
 #: How long the ranks' bell is waited for before they are asked.
 BELL_S = 1.0
+#: How long a first version waits for the server's warm-up. What a first step adds to a model would end a map.
+WARM_UP_S = 60.0
 
 
 def attach(_: None, manager: Any) -> None:
@@ -37,6 +42,8 @@ def attach(_: None, manager: Any) -> None:
         return
     app, replica = server.app, Replica(manager)
     app.state.reshard = replica
+    if STARTS_EMPTY in os.environ:
+        vars(server)["requests"] = OwnCalls()
     # With several tokenizer workers, each makes its manager after the application has started.
     if app.middleware_stack is None:
         app.add_middleware(Followed)
@@ -79,6 +86,9 @@ class Replica:
         self._name: tuple[str | None] | None = None
 
     async def stage(self, update: serving.Update) -> int:
+        start = time.monotonic()
+        while not self._ranks and self._is_starting() and time.monotonic() < start + WARM_UP_S:
+            await asyncio.sleep(pause_after(start))
         self._ranks = self._ranks or sorted(await self._reports())
         with listening(len(self._ranks)) as (address, rung):
             pulled = await self._on_all_ranks("stage", list(update), address, rung=rung)
@@ -106,6 +116,9 @@ class Replica:
         finally:
             await self._on_all_ranks("resume")
         return recomputed
+
+    def _is_starting(self) -> bool:
+        return bool(self._manager.server_status.name == "Starting")
 
     async def _finish(self, deadline: Deadline) -> None:
         """Each question waits for a step."""

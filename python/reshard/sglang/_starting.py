@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from typing import Any
 
+import requests
 from sglang.srt.server_args import ServerArgs, add_load_format_choices
 
 from reshard._engines import starting
@@ -31,5 +32,15 @@ def _rewrite(args: Any) -> None:
     args.model_path = starting.start(model, extra, args.host, args.port, follows=not args.node_rank)
     args.served_model_name = args.served_model_name or model
     args.load_format, args.model_loader_extra_config = "dummy", "{}"
-    # That request would be refused like any other that comes before the first version.
-    args.skip_server_warmup = True
+    # That warm-up doesn't use `requests`, so it would be refused like any call before the first version.
+    args.skip_server_warmup |= args.disaggregation_mode != "null"
+
+
+class OwnCalls:
+    """It stands for `requests` in the module of the HTTP server."""
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(requests, name)
+
+    def post(self, url: str, *, headers: dict[str, str] | None = None, **options: Any) -> Any:
+        return requests.post(url, headers={**(headers or {}), starting.OWN_CALL: "1"}, **options)

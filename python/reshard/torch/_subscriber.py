@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import torch.distributed as dist
 
-from reshard import LastRead, NotFound, Staged, Store, _native, _replica
+from reshard import LastRead, NotFound, Staged, Store, _replica
 from reshard._arguments import (
     TRANSFER_TIMEOUT,
     Choice,
@@ -30,6 +30,7 @@ from reshard._torch.ranks.signals import deferred, finish
 from reshard._torch.ranks.team import Call, Team
 from reshard._torch.tensors.state import State
 
+from ._one_pass import Checked
 from ._target import Look, Target
 
 
@@ -59,7 +60,7 @@ class _Attempt(NamedTuple):
     look: Look
     staged: Staged
     #: What `Target.check_tensors` gave, if the version is about to be applied.
-    checked: _native.Checked | None
+    checked: Checked | None
 
 
 class Subscriber(Closing):
@@ -304,7 +305,9 @@ class Subscriber(Closing):
         def check() -> _Vote:
             deadline = Deadline(timeout, TRANSFER_TIMEOUT)
             look = self._target.check(staged, deadline.left())
-            checked = self._target.check_tensors(look, staged, deadline.left(), has_waited=True)
+            checked = self._target.check_tensors(
+                look, staged, deadline.left(), has_waited=True, is_alone=self._team.size == 1
+            )
             attempts.append(_Attempt(look, staged, checked))
             return self._vote(attempts[0], None, applies=True)
 

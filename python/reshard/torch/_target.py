@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable
 
 import torch
 
-from reshard import Info, InvalidArgument, LastRead, NotFound, Reader, Shard, Staged, Store, _native
+from reshard import Info, InvalidArgument, LastRead, NotFound, Reader, Shard, Staged, Store
 from reshard._arguments import TRANSFER_TIMEOUT, Choice, Deadline, selector
 from reshard._dtypes import name_of
 from reshard._files import FILE_PREFIX
@@ -30,6 +30,7 @@ from reshard._torch.tensors.sharing import Left
 from reshard._torch.tensors.state import Found, Scan, Scanner, State, resolve
 
 from ._loading import Loader
+from ._one_pass import Checked, OnePass
 
 
 class Look:
@@ -275,8 +276,13 @@ class Target:
         return look
 
     def check_tensors(
-        self, look: Look, staged: Staged, timeout: float | None, has_waited: bool = False
-    ) -> _native.Checked | None:
+        self,
+        look: Look,
+        staged: Staged,
+        timeout: float | None,
+        has_waited: bool = False,
+        is_alone: bool = False,
+    ) -> Checked | None:
         """Pull whatever the tensors lack, so that `apply` needs no network. It is None if none is written."""
         began = time.monotonic()
         self._adapters.check_layers()
@@ -288,11 +294,14 @@ class Target:
         binding.reserve(look.scan)
         if has_waited:
             self._check_preloaded(staged, timeout)
-        checked = None if self._preloaded is staged else staged._check(timeout)
+        if is_alone and binding.workspace is not None:
+            checked: Checked | None = OnePass(self._opened()[0], staged, timeout)
+        else:
+            checked = None if self._preloaded is staged else staged._check(timeout)
         self._check_s = time.monotonic() - began
         return checked
 
-    def apply(self, look: Look, staged: Staged, checked: _native.Checked | None, has_voted: bool) -> None:
+    def apply(self, look: Look, staged: Staged, checked: Checked | None, has_voted: bool) -> None:
         """Fill the target. A bit may have flipped in the host buffers while the ranks voted."""
         (reader, binding), began = self._opened(), time.monotonic()
         if has_voted:

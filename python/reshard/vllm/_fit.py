@@ -6,18 +6,20 @@ and skip the head of a tied model. Each would leave an engine with weights that 
 
 from __future__ import annotations
 
+import json
 import re
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
 import torch
 from vllm.config import ModelConfig
 from vllm.distributed.parallel_state import get_tp_group
+from vllm.utils import deep_gemm
 
 import reshard
-from reshard._engines.forms import Form, check_form, ending, forms_of, quantisation_of
+from reshard._engines.forms import Form, check_form, ending, forms_in, forms_of, quantisation_of
 from reshard._engines.ties import HEAD, embedding_for, says_tied
 from reshard._torch.peft.adapter_files import config_size
-from reshard._torch.quantising.served import check_format
+from reshard._torch.quantising.served import check_format, wanted
 from reshard._torch.streams.slices import Bounds
 from reshard._torch.tensors.frozen import declared, is_within
 from reshard._torch.tensors.modules import persistent_buffers
@@ -29,6 +31,23 @@ from ._prefixes import renamed
 EXPERT = re.compile(r"(.*\.experts)\.\d+\.")
 #: Layers that use an earlier one's keys and values need no weights for those, whatever their checkpoint has.
 SHARED_KEYS = re.compile(r".*\.[kv]_proj\.")
+
+
+def served_format(model: ModelConfig, known: Mapping[str, Form] | None) -> dict[str, object]:
+    """The `quantize` for a trainer with plain weights, or else why reshard can't make the format."""
+    if (config := quantisation_of(model)) is None:
+        return {}
+    known, text = (
+        known or forms_in(model.model, model.revision),
+        json.dumps(config, sort_keys=True, default=str),
+    )
+    try:
+        return {
+            "config": text,
+            "quantize": wanted(config, known, requantises=deep_gemm.is_deep_gemm_e8m0_used()),
+        }
+    except reshard.InvalidArgument as error:
+        return {"config": text, "refusal": str(error)}
 
 
 def check_forms(

@@ -9,7 +9,6 @@ from __future__ import annotations
 
 import contextlib
 import functools
-import json
 from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import replace
 from typing import Any
@@ -20,7 +19,6 @@ from vllm.config import set_current_vllm_config
 from vllm.distributed.weight_transfer.base import (
     WeightTransferEngine,
 )
-from vllm.utils import deep_gemm
 
 import reshard
 from reshard import _replica
@@ -31,12 +29,11 @@ from reshard._engines.drafts import Draft, DraftLoad
 from reshard._engines.errand import Errand, Steps, aside
 from reshard._engines.fingerprint import check_fingerprint, fingerprint_of
 from reshard._engines.follower import Ahead, Follower
-from reshard._engines.forms import Form, forms_in, quantisation_of
+from reshard._engines.forms import Form, forms_in
 from reshard._engines.listing import RankListing
 from reshard._engines.live import LiveFollower
 from reshard._engines.progress import show_at
 from reshard._engines.settings import Settings
-from reshard._torch.quantising.served import wanted
 from reshard.serving import Update
 
 from . import _fit, _frozen, _reload
@@ -302,18 +299,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         return (self._session[1].url, self._session[1].timeout) if self._session else (None, None)
 
     def format(self) -> dict[str, object]:
-        """The `quantize` for a trainer with plain weights, or else why reshard can't make the format."""
-        if (config := quantisation_of(self.model_config)) is None:
-            return {}
-        known = self._known or forms_in(self.model_config.model, self.model_config.revision)
-        text = json.dumps(config, sort_keys=True, default=str)
-        try:
-            return {
-                "config": text,
-                "quantize": wanted(config, known, requantises=deep_gemm.is_deep_gemm_e8m0_used()),
-            }
-        except reshard.InvalidArgument as error:
-            return {"config": text, "refusal": str(error)}
+        return _fit.served_format(self.model_config, self._known)
 
     def forget_weights(self, but_for: Collection[str] = ()) -> None:
         """For when the model gets weights that are no version's. The modules `but_for` keep theirs."""

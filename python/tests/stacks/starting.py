@@ -38,7 +38,7 @@ def check(serving, store, model, folder, monkeypatch, capfd, *options) -> None:
             )
             follower.kill()
             nudge(trainer, by=0.3)
-            version = publisher.publish(pin="live").wait()
+            store.pin(model, version := publisher.publish().wait(), "live", move=True)
             assert store.wait_applied(model, version, names=["replica"]) == ["replica"]
             assert server.versions_of_an_answer() == ["2"] and server.answers_as(trainer, [5, 17, 40])
 

@@ -101,10 +101,14 @@ def publish(store, model, trainer):
 
 def test_an_engine_that_has_never_had_weights_is_unready_and_refuses_what_doesnt_fit(server, store, model):
     """This comes first, since a load tells the engine what its tensors are."""
-    before = server.checksums()
     for path in ("health", "health_generate", "ready"):
         assert requests.get(f"{server.url}/{path}").json()["message"] == "no follower has called yet"
-    refuses_each_misfit(store, model, follower := store.follow(model, server.url))
+    # This one is refused only after its read, so the engine first loads the noise that it learns from.
+    untied = publish_changed(store, model, llama(2).state_dict(), MISFITS["an untied head"][0])
+    follower = store.follow(model, server.url)
+    assert "are tied" in refusal(follower, untied)
+    before = server.checksums()
+    refuses_each_misfit(store, model, follower)
     version = publish_changed(
         store, model, llama(2).state_dict(), {"model.norm.weight": None}, frozen=["model.norm"]
     )

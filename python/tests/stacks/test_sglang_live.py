@@ -104,8 +104,11 @@ def test_any_updates_equal_a_cold_start(following, case, on_gpu):
     check_any_updates(following, *CASES[case], on_gpu)
 
 
-@pytest.mark.parametrize(("case", "on_gpu"), [*((it, False) for it in CASES), ("experts", True)])
+@pytest.mark.parametrize(
+    ("case", "on_gpu"), [*((it, False) for it in CASES if it != "a state space"), ("experts", True)]
+)
 def test_an_engine_without_weights_learns_its_map_before_its_first_version(following, case, on_gpu):
+    """SGLang's Falcon-H1 has parameters that no version fills, so it takes none after a dummy start."""
     family, quantize = CASES[case]
     assert following(family(0).bfloat16(), quantize, on_gpu, is_empty=True).is_exact()
 

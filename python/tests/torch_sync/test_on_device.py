@@ -216,10 +216,10 @@ def test_what_was_overwritten_after_staging_is_pulled_whole(pair, to_device, har
 @simulated
 def test_a_pause_sums_the_arrays_once_and_takes_its_steps_back_if_they_were_wrong(pair, monkeypatch):
     sums, run = [], _flat._Runner.sum
-    monkeypatch.setattr(_flat._Runner, "sum", lambda *it: sums.append(it[2:]) or run(*it))
+    monkeypatch.setattr(_flat._Runner, "sum", lambda *it: sums.append(it[0]._batch) or run(*it))
     with pair.subscriber.stage(pair.step()) as staged:
         staged.apply()
-    assert pair.is_exact() and sums and len(sums) == len(set(map(repr, sums)))
+    assert pair.is_exact() and len(sums) == sum({id(it): len(it.ops) for it in sums}.values()) > 0
     with pair.subscriber.stage(pair.step()) as staged:
         bits(pair.target["w3"])[0, 0] ^= 1
         before = [it.cpu() for it in pair.target.values()]

@@ -16,8 +16,10 @@ from .tape import leaves
 
 #: How many attributes, items or closures away from a module a tensor may be.
 DEPTH = 6
-#: These attributes belong to the running batch, or are notes. An engine may unmap the first for an update.
-PASSED_OVER = ("kv_cache", "punica_wrapper", "online_quantization_time", "_reshard_bias")
+#: The engines' own attributes that change as they serve, and that have nothing of the weights. An engine may
+#: unmap its cache for an update.
+PASSED_OVER = {"kv_cache", "punica_wrapper", "online_quantization_time", "_reshard_bias"}
+PASSED_OVER |= {"_forward_method", "attn_boundary", "ffn_boundary"}
 #: A digest takes so much of a tensor at a time.
 CHUNK_BYTES = 1 << 21
 
