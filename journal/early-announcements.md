@@ -38,6 +38,7 @@ In the two rows with blocks over 2 s, the slowest trainers had half of their cor
 | A compare of several extents runs on threads that are nicer by 8. | On full cores the median block is about 0.1 s longer. The slowest, for which every rank waits, showed no clear change. A trainer that fills all cores with other threads during `publish` waits longer. |
 | A voter's catalog and Raft threads are less nice by 10, if the process may do that. | None seen. An unprivileged voter still gains from the first change. |
 | A rank's early receipts are two round trips apart at least, and full batches of announcements 1.25 ms for each host. | Not measured by itself. |
+| A host that has heard of most deltas gets only the others with its hold, and the hash of the whole manifest. | If the hash differs, it asks again. It saves two round trips and the courier's copies, and wasn't in that run. |
 
 ## What failed, or wasn't built
 

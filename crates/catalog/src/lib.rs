@@ -323,7 +323,7 @@ impl Catalog {
         let version = model.versions.get(&number).ok_or_else(|| model.no_version(number))?;
         let manifest = list(&version.extents);
         let newest = model.newest().unwrap_or(0);
-        Ok(Resolved { version: model.info(version), manifest, newest })
+        Ok(Resolved { version: model.info(version), manifest, abridged_from: None, newest })
     }
 
     /// Lists extents with their holders' addresses.

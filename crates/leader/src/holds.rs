@@ -128,7 +128,7 @@ impl Holds {
     ) -> Result<()> {
         use CatalogRequest::*;
         match request {
-            Resolve { model, selector, hold: id, by_node } => {
+            Resolve { model, selector, hold: id, by_node, .. } => {
                 check_name("model", &model)?;
                 step.catalog.check_hold_count(id, &model)?;
                 let pending = Pending::Hold(call, id, model.clone());

@@ -16,7 +16,10 @@ use reshard_base::{
     wire::{decode, encode},
 };
 use reshard_net::Address;
-use reshard_wire::message::{CatalogRequest, CatalogResponse, PeerRequest, PeerResponse};
+use reshard_wire::{
+    HoldId, Manifest, Selector,
+    message::{CatalogRequest, CatalogResponse, Heard, PeerRequest, PeerResponse, Resolved},
+};
 use tokio::time::timeout;
 
 use crate::Session;
@@ -33,7 +36,33 @@ const ROUND_TRIPS_OF_A_CALL: u32 = 5;
 /// A far courier waits for one part in this many of a round trip for the answer to a call of its own.
 const OWN_ANSWER_ONE_IN: u32 = 4;
 
+/// What a host has heard of a publish, and the announcements that told it.
+pub type Announced<'a> = Option<(Heard, &'a [Manifest])>;
+
 impl Session {
+    /// Resolves and holds a version. The manifest is the leader's, also if it was put together from announcements.
+    pub(crate) async fn resolve(
+        &self,
+        model: &str,
+        selector: Selector,
+        hold: HoldId,
+        announced: Announced<'_>,
+    ) -> Result<Resolved> {
+        let ask = async |selector, heard| {
+            let (model, by_node) = (model.to_owned(), self.own.is_some());
+            let request = CatalogRequest::Resolve { model, selector, hold, by_node, heard };
+            expect!(self.call_alike(&request).await?, CatalogResponse::Resolved(resolved) => resolved)
+        };
+        let (heard, parts) = announced.unzip();
+        let mut resolved = ask(selector.clone(), heard).await?;
+        let Some(hash) = resolved.abridged_from.take() else { return Ok(resolved) };
+        resolved.manifest = Manifest::joined(parts.into_iter().flatten().chain([&resolved.manifest]));
+        // An extent may have been stored again since it was announced.
+        let is_equal = resolved.manifest.hash() == hash;
+        tracing::debug!(is_equal, "a manifest was put together from announcements");
+        if is_equal { Ok(resolved) } else { ask(selector, None).await }
+    }
+
     /// Gives the members of this host's roster, itself among them.
     pub fn set_couriers(&self, members: Vec<String>) {
         *self.couriers.lock() = members;

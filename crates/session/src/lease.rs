@@ -31,6 +31,7 @@ use tokio::{
 
 use crate::{
     Environment, Session,
+    answers::Announced,
     claims::{CLAIM_WITHIN, Claims, SURVEY_WITHIN, Survey},
     expect,
 };
@@ -257,18 +258,34 @@ pub struct Lease {
 impl Lease {
     /// Resolves and holds in one step. [`Selector::After`] doesn't wait here.
     pub async fn take(session: &Arc<Session>, model: &str, selector: Selector) -> Result<Self> {
+        Self::take_announced(session, model, selector, None).await
+    }
+
+    /// [`Self::take`] for a host that has heard these announcements, which the leader then needn't repeat.
+    pub async fn take_announced(
+        session: &Arc<Session>,
+        model: &str,
+        selector: Selector,
+        announced: Announced<'_>,
+    ) -> Result<Self> {
         if session.own.is_some() && session.leases.lock().count == 0 {
             // Its first round of renewals may not have found the token yet.
             Box::pin(session.survey_claims()).await;
         }
         let id = session.leases.lock().next_id(model);
-        Self::take_as(session, id, model, selector).await
+        Self::take_as(session, id, model, selector, announced).await
     }
 
-    async fn take_as(session: &Arc<Session>, id: HoldId, model: &str, selector: Selector) -> Result<Self> {
+    async fn take_as(
+        session: &Arc<Session>,
+        id: HoldId,
+        model: &str,
+        selector: Selector,
+        announced: Announced<'_>,
+    ) -> Result<Self> {
         // Made first, so that a call that is cancelled still releases.
         let renewal = Renewal::new(session, id, Origin::Here);
-        let resolved = session.resolve(model, selector, id).await?;
+        let resolved = session.resolve(model, selector, id, announced).await?;
         renewal.set_version(model, resolved.version.number);
         _ = timeout(FIRST_HOLD_WAITS, session.keep_renewing().wait_for(|has_renewed| *has_renewed)).await;
         Ok(Self { resolved, renewal })
@@ -362,12 +379,6 @@ impl Session {
         self.leases.lock().has_renewed.get_or_insert_with(start).clone()
     }
 
-    async fn resolve(&self, model: &str, selector: Selector, hold: HoldId) -> Result<Resolved> {
-        let request =
-            CatalogRequest::Resolve { model: model.to_owned(), selector, hold, by_node: self.own.is_some() };
-        expect!(self.call_alike(&request).await?, CatalogResponse::Resolved(resolved) => resolved)
-    }
-
     /// The current manifest of a version that was held. If the hold has lapsed, this takes it again.
     ///
     /// After a force the hold may be on other contents, which its survivor had logged under the same number.
@@ -384,7 +395,7 @@ impl Session {
 
     /// [`Self::resolve_same`], for a caller that knows only the number.
     async fn resolve_again(&self, model: &str, number: u64, hold: HoldId) -> Result<Resolved> {
-        self.resolve(model, Selector::Number(number), hold)
+        self.resolve(model, Selector::Number(number), hold, None)
             .await
             .map_err(|error| explain(error, model, number))
     }
@@ -446,8 +457,14 @@ impl Session {
     /// process can end that hold early.
     async fn hold_unowned(self: &Arc<Self>, lease: &Lease) -> Result<Option<Lease>> {
         let (model, number) = lease.renewal.hold.version.get().expect("a lease knows its version");
-        match Lease::take_as(self, HoldId(self.environment.random_u64()), model, Selector::Number(*number))
-            .await
+        match Lease::take_as(
+            self,
+            HoldId(self.environment.random_u64()),
+            model,
+            Selector::Number(*number),
+            None,
+        )
+        .await
         {
             // A version that has just been removed takes no new hold.
             Err(error) if error.kind == ErrorKind::NotFound => Ok(None),

@@ -8,7 +8,7 @@ use reshard_plan::{Demand, Layout};
 use reshard_session::{Lease, expect};
 use reshard_wire::{
     Manifest, PublishId, Selector,
-    message::{Announcement, Basis, CatalogResponse, Cursor, Wait, Waiter},
+    message::{Announcement, Basis, CatalogResponse, Cursor, Heard, Wait, Waiter},
 };
 
 use super::{
@@ -71,6 +71,8 @@ impl Audience for () {
 /// What is being pulled of an open publish.
 #[derive(Default)]
 struct Ahead {
+    /// The publish, and how many extents it has.
+    of: Option<(PublishId, u32)>,
     batches: Vec<Manifest>,
     /// Each patching with the number of batches that it has been given.
     patchings: Vec<(Weak<Patching>, usize)>,
@@ -98,30 +100,32 @@ impl Stagings {
         mut begin: impl FnMut(),
     ) -> Result<(Lease, Option<Want>)> {
         loop {
-            let want = match selector {
+            let ahead = match selector {
                 Selector::After(after) => self.wait_for_newer(*after, audience).await?,
                 Selector::Changed(pin, from) => self
                     .session
                     .wait(&self.model, Wait::Pin { pin: pin.clone(), from: *from })
                     .await
-                    .map(|_| None)?,
-                _ => None,
+                    .map(|_| Ahead::default())?,
+                _ => Ahead::default(),
             };
+            let heard = ahead.of.and_then(|(publish, count)| Heard::of(publish, count, &ahead.batches));
+            let announced = heard.map(|heard| (heard, &ahead.batches[..]));
             begin();
-            match Lease::take(&self.session, &self.model, selector.clone()).await {
+            match Lease::take_announced(&self.session, &self.model, selector.clone(), announced).await {
                 // The newer version was removed as soon as it came, or the pin was moved back.
                 Err(error) if error.kind == ErrorKind::NotFound && selector.waits() => {}
-                lease => return Ok((lease?, want)),
+                lease => return Ok((lease?, ahead.want)),
             }
         }
     }
 
-    async fn wait_for_newer(&self, after: u64, audience: &impl Audience) -> Result<Option<Want>> {
+    async fn wait_for_newer(&self, after: u64, audience: &impl Audience) -> Result<Ahead> {
         let (mut seen, mut ahead) = (audience.waiters().map(|_| Cursor::default()), Ahead::default());
         loop {
             let news = self.session.wait(&self.model, Wait::Version { after, seen }).await?;
             let CatalogResponse::Announced(announcement) = news else {
-                return Ok(ahead.want);
+                return Ok(ahead);
             };
             if seen
                 .replace(announcement.cursor)
@@ -142,6 +146,7 @@ impl Stagings {
     ) -> Result<()> {
         let (publish, layout) = (announcement.cursor.publish, self.layout(announcement.layout).await?);
         self.await_keepers(&announcement.manifest).await;
+        ahead.of = Some((publish, layout.extent_count()));
         ahead.batches.push(announcement.manifest);
         let (mut waiters, mut patchings, mut whole) =
             (audience.waiters().unwrap_or_default(), Vec::new(), None);

@@ -99,6 +99,7 @@ fn conversation(group: u64) -> Vec<u8> {
         selector: Selector::Latest,
         hold: HoldId(1),
         by_node: true,
+        heard: None,
     });
     requests.extend(
         (0u64..).zip(changes).map(|(request, change)| Request::Change { request: request.into(), change }),

@@ -175,7 +175,7 @@ fn nothing_is_read_without_a_quorum() {
         CatalogRequest::Latest { model: model.clone() },
         CatalogRequest::Versions { model: model.clone() },
         CatalogRequest::Info { model: model.clone(), selector: selector.clone() },
-        CatalogRequest::Resolve { model, selector, hold, by_node: false },
+        CatalogRequest::Resolve { model, selector, hold, by_node: false, heard: None },
         CatalogRequest::Models,
     ];
     let calls = reads.map(|read| rig.send(read));

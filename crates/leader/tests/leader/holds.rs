@@ -28,7 +28,13 @@ fn renewal(holder: HolderId, holds: &[HoldId]) -> CatalogRequest {
 }
 
 fn resolve(hold: HoldId) -> CatalogRequest {
-    CatalogRequest::Resolve { model: MODEL.into(), selector: Selector::Latest, hold, by_node: true }
+    CatalogRequest::Resolve {
+        model: MODEL.into(),
+        selector: Selector::Latest,
+        hold,
+        by_node: true,
+        heard: None,
+    }
 }
 
 fn keep(hold: HoldId, tenure: Tenure, credential: Option<u64>) -> CatalogRequest {

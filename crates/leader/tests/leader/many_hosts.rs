@@ -157,7 +157,13 @@ impl Fleet {
         assert!(self.send(CatalogRequest::Ping).1.len() > self.running.len());
         for host in self.running.clone() {
             let (hold, selector) = (HoldId::new(HolderId(id(host) as u32), 1), Selector::After(0));
-            self.send(CatalogRequest::Resolve { model: MODEL.into(), selector, hold, by_node: true });
+            self.send(CatalogRequest::Resolve {
+                model: MODEL.into(),
+                selector,
+                hold,
+                by_node: true,
+                heard: None,
+            });
             self.send(CatalogRequest::Release(hold));
             self.watch();
             let busy_ms = if host % 7 == 0 { 9000 } else { 1000 };
@@ -224,7 +230,13 @@ fn a_manifest_that_hosts_share_follows_a_store_that_moves() {
             .apply(Command::RegisterStore { peer, host: "host1".into(), place: Default::default() })
             .unwrap();
         let (hold, selector) = (HoldId(hold), Selector::Latest);
-        let answer = rig.ask(CatalogRequest::Resolve { model: MODEL.into(), selector, hold, by_node: true });
+        let answer = rig.ask(CatalogRequest::Resolve {
+            model: MODEL.into(),
+            selector,
+            hold,
+            by_node: true,
+            heard: None,
+        });
         assert_eq!(answer, rig.catalog.describe(MODEL, 1).map(CatalogResponse::Resolved));
     }
 }

@@ -81,6 +81,7 @@ impl Jobs {
             selector: Selector::Number(version),
             hold: hold(at),
             by_node: true,
+            heard: None,
         }));
         for (_, ticket, _) in std::mem::take(&mut self.rig.passes) {
             self.rig.handle(Event::ReadBack(ticket, Ok(Vec::new())));

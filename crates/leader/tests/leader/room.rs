@@ -50,8 +50,14 @@ fn with_two_models(has_archives: bool) -> Rig {
         apply(Command::Commit(commit(id, 0)));
         if !has_archives {
             let (model, hold) = (model.into(), HoldId::new(HolderId(id as u32), 1));
-            rig.ask(CatalogRequest::Resolve { model, selector: Selector::Latest, hold, by_node: false })
-                .unwrap();
+            rig.ask(CatalogRequest::Resolve {
+                model,
+                selector: Selector::Latest,
+                hold,
+                by_node: false,
+                heard: None,
+            })
+            .unwrap();
         }
         rig.catalog.apply(Command::Commit(commit(id, 1))).unwrap();
     }

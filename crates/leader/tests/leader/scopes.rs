@@ -19,7 +19,13 @@ fn other() -> Scope {
 }
 
 fn resolve(model: &str, hold: HoldId) -> CatalogRequest {
-    CatalogRequest::Resolve { model: model.into(), selector: Selector::Latest, hold, by_node: true }
+    CatalogRequest::Resolve {
+        model: model.into(),
+        selector: Selector::Latest,
+        hold,
+        by_node: true,
+        heard: None,
+    }
 }
 
 #[test]
@@ -118,6 +124,7 @@ fn a_model_takes_only_so_many_holds_and_those_that_it_has_go_on() {
         selector: Selector::Latest,
         hold,
         by_node: false,
+        heard: None,
     };
     let keep = |hold| {
         let (model, tenure) = (MODEL.into(), reshard_wire::Tenure::Hour);

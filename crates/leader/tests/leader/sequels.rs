@@ -197,6 +197,7 @@ fn only_the_last_renewal_is_repeated_and_only_for_its_own_scope_and_leader() {
         selector: Selector::Latest,
         hold,
         by_node: true,
+        heard: None,
     });
     let [earlier, last] = [vec![], vec![hold]].map(|holds| {
         let (name, lifeline, tenures, inherited) = Default::default();

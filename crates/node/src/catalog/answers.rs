@@ -6,7 +6,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use reshard_base::{Error, Hash, Result, wire::encode};
 use reshard_session::Recent;
-use reshard_wire::message::{CatalogResponse, EndedWait, Subject, WaitEnd};
+use reshard_wire::Manifest;
+use reshard_wire::message::{CatalogResponse, EndedWait, Heard, Resolved, Subject, WaitEnd};
 
 /// A shorter answer is sent as it is: its packet would hardly shrink.
 const MIN_HASHED_BYTES: usize = 256;
@@ -25,11 +26,31 @@ pub(super) struct Answers {
     kept: Recent<Answer, KEPT>,
     /// The last of them, with its hash. Hosts ask together, and comparing is far cheaper than encoding and hashing.
     last: Mutex<Option<Arc<(CatalogResponse, Hash, Bytes)>>>,
+    /// The same for the last manifest that was abridged.
+    last_abridged: Mutex<Option<Arc<(Manifest, Hash)>>>,
 }
 
 impl Answers {
+    /// Leaves out the extents that a host has heard of, if it has got that version.
+    pub fn abridge(&self, resolved: &mut Resolved, heard: &Heard) {
+        if resolved.version.publish != heard.publish {
+            return;
+        }
+        let rest = resolved.manifest.only(&heard.lacking);
+        let whole = std::mem::replace(&mut resolved.manifest, rest);
+        let last = self.last_abridged.lock().clone().filter(|last| last.0 == whole);
+        let last = last.unwrap_or_else(|| {
+            let hash = whole.hash();
+            self.last_abridged.lock().insert(Arc::new((whole, hash))).clone()
+        });
+        resolved.abridged_from = Some(last.1);
+    }
+
     /// What to send for `response` to a host that takes a hash. Whoever may ask about `subject` may fetch it.
     pub fn hashed(&self, response: CatalogResponse, subject: Subject) -> CatalogResponse {
+        if matches!(response, CatalogResponse::Resolved(Resolved { abridged_from: Some(_), .. })) {
+            return response;
+        }
         let last = self.last.lock().clone();
         let (hash, bytes) = match last.as_deref() {
             Some((known, hash, bytes)) if *known == response => (*hash, bytes.clone()),

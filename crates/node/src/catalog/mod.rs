@@ -331,6 +331,8 @@ impl CatalogServer {
                 Err(error) => return Ok(CatalogReply::refusal(error)),
             }
         }
+        let heard =
+            if let CatalogRequest::Resolve { heard, .. } = &asked.request { heard.clone() } else { None };
         let refused = |error| Ok(CatalogReply::unstamped(Err(error), Vec::new()));
         let subjects = match self.admit(&asked) {
             Ok(subjects) => subjects,
@@ -394,6 +396,10 @@ impl CatalogServer {
         }
         if let (Some(model), Ok(CatalogResponse::Resolved(_))) = (direct, &response) {
             self.direct.note(&from, &model);
+        }
+        let mut response = response;
+        if let (Some(heard), Ok(CatalogResponse::Resolved(resolved))) = (&heard, &mut response) {
+            self.answers.abridge(resolved, heard);
         }
         let response = match subjects.into_iter().next().filter(|_| by_hash) {
             Some(subject) => response.map(|response| self.answers.hashed(response, subject)),

@@ -62,8 +62,15 @@ pub enum CatalogRequest {
     /// Which ranks of a launch the others are waiting for. Answered with `Numbers`.
     Awaited { model: String, launch: LaunchId },
     /// Resolves a version and takes a lease on it, in one step. Answered with `Resolved`. Asking again with the
-    /// same hold gives the same version, with its current manifest.
-    Resolve { model: String, selector: Selector, hold: HoldId, by_node: bool },
+    /// same hold gives the same version, with its current manifest. That is abridged if the host has `heard` of it.
+    Resolve {
+        model: String,
+        selector: Selector,
+        hold: HoldId,
+        by_node: bool,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        heard: Option<super::Heard>,
+    },
     /// Raises a hold's tenure, and takes the hold again if it has lapsed. Answered with `Done`. A client that has the hold
     /// to itself names its `credential`, whose revocation then ends the hold.
     Keep { hold: HoldId, model: String, version: u64, by_node: bool, tenure: Tenure, credential: Option<u64> },
@@ -436,6 +443,9 @@ pub struct Resolved {
     pub version: VersionInfo,
     /// All its extents, in order.
     pub manifest: Manifest,
+    /// If that has only the extents which a host hadn't heard of, the hash of the whole.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub abridged_from: Option<Hash>,
     /// The newest version that a new reader can get, or 0. It is below this one if that has been removed.
     pub newest: u64,
 }

@@ -1,6 +1,7 @@
 //! What travels between processes. Every exchange is one request and one `Result` of a response, and
 //! every request is safe to send twice.
 
+mod abridged;
 mod archive;
 mod catalog;
 mod census;
@@ -24,6 +25,7 @@ mod subject;
 mod updates;
 mod watch;
 
+pub use abridged::Heard;
 pub use archive::*;
 pub use catalog::*;
 pub use census::*;

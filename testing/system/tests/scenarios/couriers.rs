@@ -5,7 +5,10 @@ use reshard_base::{Error, wire::encode};
 use reshard_client::Selector;
 use reshard_net::{Address, Endpoint};
 use reshard_session::{Lease, Session};
-use reshard_wire::message::{CatalogResponse, DataRequest, PeerResponse, Resolved};
+use reshard_wire::{
+    PublishId,
+    message::{CatalogResponse, DataRequest, Heard, PeerResponse, Resolved},
+};
 
 use crate::{
     common::{WAIT, free_addresses},
@@ -67,6 +70,29 @@ async fn the_leader_sends_a_manifest_once_for_many_hosts() {
     assert!(leases.iter().all(|lease| lease.resolved == direct.resolved));
     let whole = encode(&direct.resolved).len() as u64;
     assert!(sent < 7 * whole / 2, "{sent} bytes for {HOSTS} answers of {whole}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn announcements_stand_for_the_manifest_only_where_they_equal_it() {
+    let rig = Rig::launch(&[BOTH, STORE], &[]).await;
+    publish_and_close(&rig).await;
+    let right = hold_latest(&rig, None).await.resolved;
+    let (publish, whole) = (right.version.publish, encode(&right).len() as u64);
+    let backwards = Vec::from_iter((2..right.manifest.extents.len() as u32).rev());
+    let sound = Vec::from_iter(backwards.chunks(100).map(|some| right.manifest.only(some)));
+    let mut stale = sound.clone();
+    stale[1].extents[0].digest = Default::default();
+    let other = PublishId { sequence: publish.sequence + 1, ..publish };
+    let session = Session::new(Endpoint::new(rig.url().unwrap()).unwrap(), true, None);
+    for (publish, parts, is_enough) in
+        [(publish, &sound, true), (publish, &stale, false), (other, &sound, false)]
+    {
+        let (announced, before) =
+            ((Heard { publish, lacking: vec![0, 1] }, &parts[..]), rig.counters(0).await.catalog_bytes);
+        let lease = Lease::take_announced(&session, MODEL, Selector::Latest, Some(announced)).await.unwrap();
+        assert_eq!(lease.resolved, right);
+        assert_eq!(rig.counters(0).await.catalog_bytes - before < whole, is_enough);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

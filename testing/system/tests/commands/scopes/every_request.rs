@@ -144,8 +144,8 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         Owner { model: model() },
         Bidders { model: model() },
         Awaited { model: model(), launch: reshard_client::LaunchId::draw(|| 1) },
-        Resolve { model: model(), selector: selector(), hold: HoldId(1), by_node: false },
-        Resolve { model: OWN.into(), selector: selector(), hold, by_node: false },
+        Resolve { model: model(), selector: selector(), hold: HoldId(1), by_node: false, heard: None },
+        Resolve { model: OWN.into(), selector: selector(), hold, by_node: false, heard: None },
         Renew {
             holder: HolderId(1),
             name: "reader".into(),
@@ -481,8 +481,13 @@ async fn learn(cluster: &Cluster, url_b: &str, view: Demand) -> Known {
     cluster.run(&["configure", &format!("{OTHER}-{SECRET}"), "--archive", "s3://bucket/prefix"]).ok();
     let info = store.info(OTHER, Selector::Latest, WAIT).await.unwrap();
     let session = session(url_b);
-    let resolve =
-        CatalogRequest::Resolve { model: OTHER.into(), selector: Selector::Latest, hold, by_node: false };
+    let resolve = CatalogRequest::Resolve {
+        model: OTHER.into(),
+        selector: Selector::Latest,
+        hold,
+        by_node: false,
+        heard: None,
+    };
     session.call(&resolve).await.unwrap();
     let by_hash = CatalogRequest::ByHash(encode(&CatalogRequest::Layout(info.version.layout)).into());
     let Ok(CatalogResponse::Hashed(answer)) = session.call(&by_hash).await else { panic!("no hash") };
