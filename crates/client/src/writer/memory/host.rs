@@ -89,8 +89,13 @@ impl WriterMemory for HostMemory {
             Ok(())
         };
         let all = || for_each_on_threads(self.threads.min(extents.len()), extents.iter(), compare);
-        // A whole copy is far ahead of any link, and with one extent for each thread there is nothing to overlap.
-        if update.wants_delta && extents.len() > self.threads { giving_way(all) } else { all() }
+        // A whole copy is far ahead of any link, and with one full extent for each thread there is little to overlap.
+        let bytes: u64 = extents.iter().map(|index| layout.extent(*index).len).sum();
+        if update.wants_delta && bytes > (self.threads * MAX_EXTENT_BYTES) as u64 {
+            giving_way(all)
+        } else {
+            all()
+        }
     }
 
     fn replica_sums(&self, arrays: &Sources<'_>) -> Result<ReplicaSums> {
