@@ -1,6 +1,7 @@
 """Publishing versions."""
 
 import json
+import time
 from collections.abc import Iterable
 from contextlib import suppress
 from typing import TYPE_CHECKING, Any
@@ -43,6 +44,8 @@ class Writer(ClosingAfterCommits):
         self._native = native
         self._arrays = arrays
         self._last: _native.Commit | None = None
+        #: When an adapter's `publish` was called, for the timeline.
+        self._called: float | None = None
 
     def publish(
         self,
@@ -73,11 +76,12 @@ class Writer(ClosingAfterCommits):
             timeout: Seconds to wait for the previous commit.
         """
         unnoted_step, commit = step, None
+        called, self._called = self._called or time.monotonic(), None
         try:
             self._native.check_open()
             deadline = Deadline(timeout, TRANSFER_TIMEOUT)
             arrays = self._arrays if shards is None else self._like_opened(shards)
-            options = {
+            options: dict[str, Any] = {
                 "step": None if step is None else integer("step", step),
                 "version": None if version is None else natural("version", version),
                 "meta": encode_meta(meta),
@@ -85,7 +89,9 @@ class Writer(ClosingAfterCommits):
                 "move_pin": flag("move_pin", move_pin),
             }
             # Waiting here lets the arrays be checked just before they are copied.
+            waiting = time.monotonic()
             self._native.ready(deadline.left())
+            options["spent"] = waiting - called, time.monotonic() - waiting
             unnoted_step, earlier = None, self._last
             self._last = commit = self._native.publish(arrays, options, deadline.left())
             self._store._unfinished.note_commit(commit, earlier)

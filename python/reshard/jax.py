@@ -112,6 +112,7 @@ class Subscriber(Closing):
             self._reader = store._unlisted_reader(model, shards, timeout)
             place = rank, len(peers)
             self._listing: _native.Listing | None = store._listing(model, listed_as, *place, timeout, group)
+            self._reader._native.trace_to(self._listing)
 
         with self._calls.call(timeout) as call:
             # Workers may have one name, so the list tells them apart by a number.

@@ -14,7 +14,7 @@ from collections.abc import AsyncIterator, Awaitable
 from http import HTTPStatus
 from typing import Any, NamedTuple, Protocol
 
-from ._engines import access, least_step, progress
+from ._engines import access, first_tokens, least_step, progress
 from ._engines.asgi import App, Receive, Scope, Send, body_of, fields_of, reply, route_of
 from ._engines.readiness import Loaded, Note, Readiness, is_hung
 from ._engines.shared import SharedQuestion
@@ -194,6 +194,7 @@ class Followed(ABC):
             "is_hung": is_hung(silent_s),
             "stale": known.note and known.note.stale,
             "clock_ms": _ms(time.monotonic()),
+            "first_tokens": first_tokens.ages(),
         }
 
     @contextlib.asynccontextmanager

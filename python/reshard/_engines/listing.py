@@ -50,6 +50,11 @@ class RankListing:
         if self._native is not None:
             self._native.set(version)
 
+    def begin(self, version: int) -> None:
+        """Tell the model's timeline that the rank has been asked for a version."""
+        if self._native is not None:
+            self._native.begin(version, False)
+
     def _relist(self) -> None:
         wanted = self._model, self._name, self._is_followed, self.ranks, self._is_hidden
         if wanted == self._listed_as:

@@ -42,3 +42,5 @@ class Report(msgspec.Struct):
 class ReshardReports(BaseReq):
     reports: tuple[Report, ...] = ()
     note: str | None = None
+    #: What `first_tokens.ages` gives in the scheduler.
+    first_tokens: tuple[tuple[int, int], ...] = ()

@@ -14,6 +14,7 @@ from sglang.srt.managers.io_struct import BatchEmbeddingOutput
 from sglang.srt.runtime_context import get_serving
 from sglang.srt.utils.weight_versions import WeightVersionSpan, compute_weight_version_spans
 
+from reshard._engines import first_tokens
 from reshard._engines.answers import SPANS
 from reshard._engines.least_step import RECORD, Gate, Weights, weights_of
 
@@ -46,6 +47,7 @@ def tag_of(label: str) -> str:
 
 def label_chunk(_: None, chunks: Any, *, req: Any) -> None:
     """In the scheduler, after it has put a request's new tokens in the next message, or held them back."""
+    first_tokens.note(chunks.current_weight_version)
     if req.stream and chunks.rids and chunks.rids[-1] == req.rid and chunks.weight_versions[-1] is None:
         chunks.weight_versions[-1] = compute_weight_version_spans(
             req.weight_version_events, chunks.current_weight_version, req.send_token_offset

@@ -12,6 +12,7 @@ from sglang.srt.runtime_context import get_serving
 from sglang.srt.utils.common import TypeBasedDispatcher
 
 import reshard
+from reshard._engines import first_tokens
 from reshard._engines.errand import PATIENCE_S, Errand, Steps
 from reshard._torch.ranks.team import describe
 
@@ -80,7 +81,7 @@ class Desk:
             return None
         posted = self._board.multi_get([f"reshard/{it}" for it in range(dist.get_world_size())])
         reports = tuple(msgspec.json.decode(it, type=Report) for it in posted)
-        return ReshardReports(reports=reports, note=self._note)
+        return ReshardReports(reports=reports, note=self._note, first_tokens=tuple(first_tokens.ages()))
 
     def _make(self, id: str, method: str, arguments: tuple[Any, ...]) -> Steps[None]:
         try:

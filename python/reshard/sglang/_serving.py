@@ -18,6 +18,7 @@ from sglang.srt.utils.common import TypeBasedDispatcher
 import reshard
 from reshard import serving
 from reshard._arguments import Deadline
+from reshard._engines import first_tokens
 from reshard._engines.asgi import Receive, Send
 from reshard._engines.bell import listening
 from reshard._engines.least_step import Weights, weights_of
@@ -184,4 +185,6 @@ class Replica:
         call.note, call.name, self._note, self._name = self._note, self._name, None, None
         self._manager.auto_create_handle_loop()
         answers: list[ReshardReports] = await self._schedulers(call)
+        for version, age_ms in (it for answer in answers for it in answer.first_tokens):
+            first_tokens.note(str(version), age_ms)
         return answers

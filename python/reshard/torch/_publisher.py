@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 import os
+import time
 import zlib
 from collections import Counter
 from collections.abc import Callable, Collection, Hashable, Iterable, Mapping, Sequence
@@ -234,7 +235,9 @@ class Publisher(ClosingAfterCommits):
         NVFP4 or has blocks that straddle ranks. The arguments are those of `reshard.Writer.publish`.
         """
         try:
+            called = time.monotonic()
             binding = self._prepare(step, version, timeout)
+            self._writer._called = called
             try:
                 return self._writer.publish(
                     step=step, version=version, meta=meta, pin=pin, move_pin=move_pin, timeout=timeout

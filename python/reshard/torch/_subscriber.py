@@ -124,6 +124,7 @@ class Subscriber(Closing):
             group_id = int(self._team.first_given("group", str(secrets.randbits(64))))
             # The target's reader isn't listed, since it may fill only host buffers.
             self._listing = store._listing(model, name, self._team.rank, self._team.size, group=group_id)
+            self._target.trace_to(self._listing)
         except BaseException:
             self._target.close()
             raise

@@ -120,11 +120,17 @@ class Target:
         self._tied: tuple[int, dict[str, str]] | None = None
         self.base = WorkersBase()
         self._left: Left | None = None
+        self._listing: _native.Listing | None = None
         self._ownership = Ownership(state)
         look = Look(self._ownership.lasting(resolve(state)), strict, scanner, None)
         self._first_switches = Adapters(look.scan.live).switches()
         self._bind(look, None)
         self.let_go()
+
+    def trace_to(self, listing: _native.Listing) -> None:
+        """Have the stagings of this reader, and of any later one, appear in the model's timeline."""
+        self._listing = listing
+        self._opened()[0]._native.trace_to(listing)
 
     def assume(self, version: int | str) -> None:
         """Have the reader start from what the tensors hold, as far as that is this version."""
@@ -408,6 +414,8 @@ class Target:
             reader.rebind(binding.shards)
         else:
             reader = self._store._unlisted_reader(self._model, binding.shards)
+            if self._listing is not None:
+                reader._native.trace_to(self._listing)
             self.close()
         # The binding's own buffers are pinned, which the kernel lists as shared.
         reader._native.set_arrays_private(not binding.borrows)

@@ -13,7 +13,7 @@ from contextvars import ContextVar
 from typing import Any
 from weakref import WeakValueDictionary
 
-from reshard._engines import answers
+from reshard._engines import answers, first_tokens
 from reshard._engines.asgi import App, Receive, Scope, Send, route_of
 from reshard._engines.least_step import RECORD, Gate, Record, Weights, weights_of
 from reshard._engines.stored import labels_for
@@ -114,6 +114,7 @@ def watch_outputs() -> None:
         if (tag := options.get("weight_version")) is not None:
             GATE.see(weights := weights_of(tag))
             options["weight_version"] = weights.label
+            first_tokens.note(weights.label if outputs else None)
             for output in outputs:
                 if (record := _records.get(output.request_id)) is not None:
                     record.note(weights)

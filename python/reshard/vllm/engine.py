@@ -349,6 +349,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         store, init = self._connected()
         if model not in (None, init.model):
             raise reshard.Conflict(f"the update is of model {model!r}, but this engine reads {init.model!r}")
+        self.listing.begin(version)
         self._check_awake()
         _reload.check_allowed(self.model)
         deadline, follower = Deadline(init.timeout, TRANSFER_TIMEOUT), self._follower

@@ -6,6 +6,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import torch
+from test_timeline import slowest
 from transformers import DynamicCache
 
 from reshard.torch import Publisher
@@ -112,6 +113,10 @@ def check(server, store, model: str, trainer: torch.nn.Module, running: str) -> 
             if versions[0] < cost.version and (running == "finish" or versions[-16] == cost.version):
                 break
             assert len(spans) > 1 or worst_error((PROMPT, tokens, values, versions), references) < TOLERANCE
+        if running == "recompute":
+            traced = slowest(model, lambda it: "recomputing" in it["phases"])
+            assert traced["serving_ms"] == traced["update"]["marks"]["first_token_ms"]
+            print(traced)
 
     answer = PROMPT, tokens, values, versions
     as_recomputed, as_kept = worst_error(answer, references), worst_error_with_kept_cache(answer, references)

@@ -69,6 +69,7 @@ def iter_weights(
         nonlocal has_begun
         has_begun = True
         listing.set(None)
+        listing.begin(held.version, True)
         return item
 
     while True:
@@ -79,6 +80,7 @@ def iter_weights(
                     f"{min(held.info.tensors, default=None)!r}, so nothing would be loaded"
                 )
             listing = listings.get(key) or listings.setdefault(key, store._listing(*key, timeout=timeout))
+            listing.begin(held.version, False)
             try:
                 # A loop's variable would keep each tensor alive after the caller has dropped it.
                 yield from map(handed_over, whole_tensors(held, keep, limit, timeout, spool))

@@ -1,0 +1,101 @@
+"""Each version's way from `publish` to its replicas, as `reshard trace` gives it."""
+
+import json
+import subprocess
+import sys
+import time
+
+import numpy as np
+import pytest
+from conftest import COMMAND
+from test_fleet import WORKER
+from toy_engine import SIZE, ToyServer
+
+import reshard
+from reshard import Shard
+from reshard._engines import first_tokens
+
+
+def until(look, what):
+    deadline = time.monotonic() + 90
+    while not (found := look()):
+        assert time.monotonic() < deadline, what
+    return found
+
+
+def command(*words):
+    return json.loads(subprocess.run([*COMMAND, *words, "--json"], check=True, capture_output=True).stdout)
+
+
+def slowest(model, is_as_expected):
+    def look():
+        replicas = command("show", model)["timeline"]["replicas"]
+        return replicas and is_as_expected(replicas[0]) and replicas[0]
+
+    return until(look, "the replica's report")
+
+
+@pytest.mark.parametrize("node", [True, False])
+def test_a_reader_shows_where_it_is_stuck_and_its_last_update_outlives_it(store, model, node, tmp_path):
+    with reshard.connect(node=node) as own, store.writer(model, [Shard("w", np.ones(8))]) as writer:
+        reader = own.reader(model, [Shard("w", np.zeros(8))], name="a")
+        until(lambda: store.readers(model), "the reader")
+        writer.publish(step=60).wait()
+        assert slowest(model, bool)["cause"].startswith("it hasn't asked for the version in")
+        with reader.stage(1) as staged:
+            waiting = slowest(model, lambda it: it["phase"] == "waiting")
+            staged.apply()
+        reader.close()
+    done = slowest(model, lambda it: it["serving_ms"] is not None)
+    assert done["phases"]["waiting"] > 0 and waiting["serving_ms"] is None
+    assert sum(done["phases"].values()) == done["serving_ms"] and done["update"]["received_bytes"] == 64
+    assert command("show", model)["deaths"] == []
+
+    traced = command("trace", model, "step:60", "--out", str(tmp_path / "t.json"))
+    assert (traced["version"], traced["serving"]["all_ms"]) == (1, traced["replicas"][0]["serving_ms"])
+    events = json.loads((tmp_path / "t.json").read_text())["traceEvents"]
+    slices = {it["name"]: it for it in events if it["ph"] == "X"}
+    assert slices.keys() >= {"blocked", "unasked", "staging", "waiting", "paused", "until 95% serve"}
+    assert slices["until all serve"]["ts"] + slices["until all serve"]["dur"] == slices["serving"]["ts"]
+
+
+@pytest.mark.parametrize("node", [True, False])
+def test_a_killed_reader_is_listed_as_dead(store, model, node):
+    with store.writer(model, [Shard("w", np.ones(8))]) as writer:
+        writer.publish()
+    words = [sys.executable, "-c", WORKER, model, str(node)]
+    with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as worker:
+        try:
+            store.wait_applied(model, 1, count=1)
+        finally:
+            worker.kill()
+    (death,) = until(lambda: command("show", model)["deaths"], "the death")
+    assert (death["name"], death["version"], death["absence"]) == ("other", 1, "died")
+
+
+def test_a_follower_tells_of_its_pause_its_first_token_and_its_engine(store, model, monkeypatch):
+    monkeypatch.setattr(first_tokens, "_seen", {})
+    server = ToyServer(store)
+    try:
+        with (
+            store.follow(model, engine=server.url) as follower,
+            store.writer(model, [Shard("w", np.ones(SIZE, np.int32))]) as writer,
+        ):
+            writer.publish()
+            follower.wait(1)
+            server.may_apply.clear()
+            writer.publish().wait()
+            paused = slowest(model, lambda it: it["name"] == server.url and it["phase"] == "paused")
+            assert paused["is_followed"] and paused["cause"].startswith("it has been paused for")
+            server.may_apply.set()
+            follower.wait(2)
+            first_tokens.note("2")
+            done = slowest(model, lambda it: "idle" in it["phases"])
+            assert done["serving_ms"] == done["update"]["marks"]["loaded_ms"]
+            assert server.url not in [it.name for it in store.readers(model)]
+
+            server.die()
+            writer.publish().wait()
+            slowest(model, lambda it: it["name"] == server.url and server.url in (it["trouble"] or ""))
+    finally:
+        server.close()
