@@ -231,6 +231,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [observability](observability.md) | Reports of slow hosts ride on heartbeats. | |
 | [naming-by-step](naming-by-step.md) | `step:60` names a version, and the catalog resolves it. | |
 | [diff](diff.md) | A diff adds up the steps of uncut deltas, and otherwise reads both versions in batches. | |
+| [one-timeline](one-timeline.md) | A version's way to each replica's first token rides on the readers' reports, and the leader joins them when asked. | |
 | [what-a-read-costs](what-a-read-costs.md) | Each reader counts the bytes that reach its view. | |
 | [unknown-is-not-sound](unknown-is-not-sound.md) | The status has a third state, for a copy that no store has reported. | |
 | [a-jobs-end](a-jobs-end.md) | A job's nodes end only at the job's word, and its folders go only once it is archived. | |

@@ -13,6 +13,10 @@ groups:
         for: 10m
       - alert: ReshardHostIsSlow
         expr: rate(reshard_stage_wait_seconds_sum[10m]) / rate(reshard_stage_wait_seconds_count[10m]) > 10
+      # `reshard show` names the slowest replica and its cause. Set the limit to what your job can bear.
+      - alert: ReshardSyncIsSlow
+        expr: max by (model) (reshard_cluster_sync_seconds{until="95%"}) > 60
+        for: 5m
       - alert: ReshardDiskIsDamaged
         expr: increase(reshard_damaged_extents_total[1h]) > 0
       - alert: ReshardVersionWasLost

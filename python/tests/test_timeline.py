@@ -51,6 +51,9 @@ def test_a_reader_shows_where_it_is_stuck_and_its_last_update_outlives_it(store,
     assert sum(done["phases"].values()) == done["serving_ms"] and done["update"]["received_bytes"] == 64
     assert command("show", model)["deaths"] == []
 
+    with store.writer(model, [Shard("w", np.ones(8))]) as writer:
+        writer.publish(step=70)
+    subprocess.run([*COMMAND, "rm", model, "1"], check=True, capture_output=True)
     traced = command("trace", model, "step:60", "--out", str(tmp_path / "t.json"))
     assert (traced["version"], traced["serving"]["all_ms"]) == (1, traced["replicas"][0]["serving_ms"])
     events = json.loads((tmp_path / "t.json").read_text())["traceEvents"]

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable
 
 import torch
 
-from reshard import Info, InvalidArgument, LastRead, NotFound, Reader, Shard, Staged, Store
+from reshard import Info, InvalidArgument, LastRead, NotFound, Reader, Shard, Staged, Store, _native
 from reshard._arguments import TRANSFER_TIMEOUT, Choice, Deadline, selector
 from reshard._dtypes import name_of
 from reshard._files import FILE_PREFIX

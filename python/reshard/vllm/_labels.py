@@ -114,7 +114,8 @@ def watch_outputs() -> None:
         if (tag := options.get("weight_version")) is not None:
             GATE.see(weights := weights_of(tag))
             options["weight_version"] = weights.label
-            first_tokens.note(weights.label if outputs else None)
+            if any(it.new_token_ids for it in outputs):
+                first_tokens.note(weights.label)
             for output in outputs:
                 if (record := _records.get(output.request_id)) is not None:
                     record.note(weights)

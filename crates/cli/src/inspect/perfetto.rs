@@ -12,6 +12,11 @@ enum Group {
     Hosts,
 }
 
+/// Perfetto writes the number of a group or a row after its name, where it would pass for part of a step or a rank.
+fn before_number(name: &str) -> Value {
+    json!({"name": format!("{name}  #")})
+}
+
 struct Events {
     all: Vec<Value>,
     /// How long after the file's first moment the commit was.
@@ -23,15 +28,17 @@ struct Events {
 impl Events {
     fn begin_group(&mut self, group: Group, name: &str) {
         self.row.0 = group as u32;
-        self.all.push(json!({"ph": "M", "name": "process_name", "pid": self.row.0, "args": {"name": name}}));
+        self.all
+            .push(json!({"ph": "M", "name": "process_name", "pid": self.row.0, "args": before_number(name)}));
         self.all.push(json!({"ph": "M", "name": "process_sort_index", "pid": self.row.0, "args": {"sort_index": self.row.0}}));
     }
 
     fn begin_row(&mut self, name: &str) {
         self.row.1 += 1;
         let (pid, tid) = self.row;
-        self.all
-            .push(json!({"ph": "M", "name": "thread_name", "pid": pid, "tid": tid, "args": {"name": name}}));
+        self.all.push(
+            json!({"ph": "M", "name": "thread_name", "pid": pid, "tid": tid, "args": before_number(name)}),
+        );
         self.all.push(json!({"ph": "M", "name": "thread_sort_index", "pid": pid, "tid": tid, "args": {"sort_index": tid}}));
     }
 

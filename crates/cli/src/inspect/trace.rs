@@ -1,9 +1,9 @@
 //! `reshard trace`, and the same timeline as `show` prints it.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
-use reshard_base::{Error, Result};
-use reshard_client::Selector;
+use reshard_base::{Error, ErrorKind, Result};
+use reshard_client::{Selector, Store};
 use reshard_wire::{Phase, ReplicaTrace, SyncTrace, seconds};
 use serde_json::{Value, json};
 
@@ -33,11 +33,9 @@ pub struct TraceArgs {
 
 pub async fn trace(TraceArgs { model, version, out, client }: TraceArgs) -> Result<()> {
     let (store, timeout) = (client.connect().await?, client.timeout());
-    // The leader remembers syncs of versions that have been deleted, and finds those by their numbers.
     let number = match version.selector() {
         None => None,
-        Some(Selector::Number(number)) => Some(number),
-        Some(selector) => Some(store.info(&model, selector, timeout).await?.version.number),
+        Some(selector) => Some(number_of(&store, &model, selector, timeout).await?),
     };
     let sync = store.trace(&model, number, u32::MAX, timeout).await?.syncs.pop();
     let sync = sync.ok_or_else(|| Error::not_found(format!("model {model:?} has no version yet")))?;
@@ -59,6 +57,27 @@ pub async fn trace(TraceArgs { model, version, out, client }: TraceArgs) -> Resu
         parts.extend(replicas_table(&sync, SHOWN_REPLICAS));
         parts.join("\n")
     })
+}
+
+/// The leader remembers the syncs of versions that have been deleted, so their numbers and steps are still of use.
+async fn number_of(store: &Store, model: &str, selector: Selector, timeout: Duration) -> Result<u64> {
+    if let Selector::Number(number) = selector {
+        return Ok(number);
+    }
+    match (store.info(model, selector.clone(), timeout).await, selector) {
+        (Err(error), Selector::Step(step)) if error.kind == ErrorKind::NotFound => {
+            let syncs = store.trace_history(model, timeout).await?.syncs.into_iter();
+            match Vec::from_iter(syncs.filter(|it| it.step == Some(step)).map(|it| it.sync.version))[..] {
+                [] => Err(error),
+                [number] => Ok(number),
+                ref numbers => Err(Error::conflict(format!(
+                    "versions {} of model {model:?} had step {step}; give one of those numbers",
+                    output::list(numbers)
+                ))),
+            }
+        }
+        (info, _) => Ok(info?.version.number),
+    }
 }
 
 /// The lines that sum a sync up.

@@ -72,7 +72,20 @@ impl Store {
         replicas: u32,
         timeout: Duration,
     ) -> Result<ModelTrace> {
-        let query = TraceQuery::Model { model: model.to_owned(), version, replicas, history: false };
+        self.ask_for_trace(
+            TraceQuery::Model { model: model.to_owned(), version, replicas, history: false },
+            timeout,
+        )
+        .await
+    }
+
+    /// The same for each of the model's last syncs, with only its slowest replica.
+    pub async fn trace_history(&self, model: &str, timeout: Duration) -> Result<ModelTrace> {
+        let query = TraceQuery::Model { model: model.to_owned(), version: None, replicas: 1, history: true };
+        self.ask_for_trace(query, timeout).await
+    }
+
+    async fn ask_for_trace(&self, query: TraceQuery, timeout: Duration) -> Result<ModelTrace> {
         let response = self.ask(CatalogRequest::Trace(query), timeout).await?;
         expect!(response, CatalogResponse::Traces(traces) => traces)?.pop().ok_or_else(unexpected_answer)
     }

@@ -15,7 +15,7 @@ use std::{
 };
 
 use register::Register;
-pub(super) use replicas::{Commit, Replicas};
+pub(super) use replicas::{Commit, Replicas, Traced};
 use reshard_base::{
     Error, Result, Scope,
     timing::{PATIENCE, ROLL_CALL_LASTS},

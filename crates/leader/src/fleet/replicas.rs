@@ -23,12 +23,54 @@ pub(super) struct Line<'a> {
     pub absence: Option<(Absence, u64)>,
 }
 
+impl Line<'_> {
+    /// Whether it was open at the commit, and doesn't follow a pin.
+    fn was_due(&self, commit: &Commit) -> bool {
+        let was_open = |ms| self.history.opened_ms <= ms && self.absence.is_none_or(|(_, ended)| ms <= ended);
+        commit.time_ms.is_some_and(was_open) && self.report.follower != Some(Aim::Pin)
+    }
+}
+
+/// How far a rank or a replica has come with one version. The fields are those of a [`ReplicaTrace`].
+struct Standing {
+    is_counted: bool,
+    has_died: bool,
+    asked_ms: Option<u64>,
+    serving_ms: Option<u64>,
+    until_ms: u64,
+}
+
+impl Standing {
+    fn row(&self, group: u32) -> Row {
+        let from_ms = self.asked_ms.filter(|_| !self.is_counted).unwrap_or(0);
+        Row {
+            is_counted: Reverse(self.is_counted),
+            is_awaited: Reverse(self.serving_ms.is_none()),
+            took_ms: Reverse(self.serving_ms.unwrap_or(self.until_ms).saturating_sub(from_ms)),
+            has_died: self.has_died,
+            group,
+        }
+    }
+}
+
+/// What it takes to count the replicas, and to sort the slowest first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Row {
+    is_counted: Reverse<bool>,
+    is_awaited: Reverse<bool>,
+    took_ms: Reverse<u64>,
+    has_died: bool,
+    group: u32,
+}
+
 /// The version that is asked about.
 #[derive(Clone, Copy)]
 pub(crate) struct Commit {
     pub version: u64,
     /// Absent if another leader's clock has timed it.
     pub time_ms: Option<u64>,
+    /// How many replicas to list.
+    pub listed: usize,
 }
 
 /// The replicas' part of a [`reshard_wire::SyncTrace`].
@@ -64,6 +106,11 @@ impl<'a> Replicas<'a> {
         self.lines.chunk_by(|one, other| super::view::are_one(one.report, other.report))
     }
 
+    /// How many readers, ranks and followers a trace looks at for each version.
+    pub fn traced(&self) -> usize {
+        self.lines.iter().filter(|line| !line.report.is_followed).count()
+    }
+
     /// The last to die, and how many have lately.
     pub fn deaths(&self) -> (Vec<Death>, u64) {
         let first_to_die = |group: &[Line<'a>]| {
@@ -84,142 +131,179 @@ impl<'a> Replicas<'a> {
         (deaths.collect(), recent as u64)
     }
 
-    /// It lists up to so many replicas.
-    pub fn trace(&self, commit: Commit, listed: usize) -> Traced {
-        let has_forgotten =
-            |line: &Line| line.history.forgotten >= commit.version && self.was_due(line, commit);
-        let gap = match commit.time_ms {
+    /// Traces each of the commits. One pass over the readers serves them all, since most of its time goes to reaching them.
+    pub fn trace(&self, commits: &[Commit]) -> Vec<Traced> {
+        let oldest = commits.iter().map(|commit| commit.version).min().unwrap_or(u64::MAX);
+        let forgetful = Vec::from_iter(self.lines.iter().filter(|line| line.history.forgotten >= oldest));
+        let gap = |commit: &Commit| match commit.time_ms {
             None => Some(Gap::EarlierLeader),
-            Some(_) => self.lines.iter().any(has_forgotten).then_some(Gap::Forgotten),
+            Some(_) => {
+                let has_forgotten =
+                    |line: &&Line| line.history.forgotten >= commit.version && line.was_due(commit);
+                forgetful.iter().any(has_forgotten).then_some(Gap::Forgotten)
+            }
         };
-        let rows = self.groups().filter(|group| !group[0].report.is_followed);
-        let rows = Vec::from_iter(rows.filter_map(|group| self.replica(group, commit, gap.is_none())));
-
-        let counted = rows.iter().filter(|(row, _)| row.is_counted && !has_died(row.absence));
-        let mut times = Vec::from_iter(counted.clone().filter_map(|(row, _)| row.serving_ms));
-        times.sort_unstable();
-        let replicas = counted.count();
-        let until = |percent: usize| times.get((replicas * percent).div_ceil(100).checked_sub(1)?).copied();
-        let serving = Serving {
-            replicas: replicas as u64,
-            serving: times.len() as u64,
-            died: (rows.iter().filter(|(row, _)| row.is_counted).count() - replicas) as u64,
-            half_ms: until(50),
-            most_ms: until(95),
-            all_ms: until(100),
-        };
-
-        let slowness = |(row, _): &(ReplicaTrace, _)| {
-            let asked_ms = row.update.as_ref().filter(|_| !row.is_counted).map_or(0, |it| it.marks.asked_ms);
-            let took_ms = row.serving_ms.unwrap_or(row.until_ms).saturating_sub(asked_ms);
-            Reverse((row.is_counted, row.serving_ms.is_none(), took_ms))
-        };
-        let mut order = Vec::from_iter(rows.iter().map(slowness).zip(0..));
-        if listed < order.len() {
-            order.select_nth_unstable(listed);
-            order.truncate(listed);
+        let groups = Vec::from_iter(self.groups().filter(|group| !group[0].report.is_followed));
+        let mut tallies =
+            Vec::from_iter(commits.iter().map(|commit| (gap(commit), Vec::with_capacity(groups.len()))));
+        for (group, at) in groups.iter().zip(0..) {
+            for (commit, (gap, rows)) in commits.iter().zip(&mut tallies) {
+                let standing = self.standing(group, commit, gap.is_none());
+                if standing.is_counted || standing.asked_ms.is_some() {
+                    rows.push(standing.row(at));
+                }
+            }
         }
-        order.sort_unstable();
-        let named = order.into_iter().map(|(_, at): (_, usize)| {
-            let (row, ReaderReport { name, host, .. }) = &rows[at];
-            ReplicaTrace { name: name.clone(), host: host.clone(), ..row.clone() }
-        });
-        Traced { gap, serving, count: rows.len() as u64, slowest: named.collect() }
+        let finish = |(commit, (gap, mut rows)): (&Commit, (Option<Gap>, Vec<Row>))| {
+            let (serving, count) = (serving(&rows), rows.len() as u64);
+            if commit.listed < rows.len() {
+                rows.select_nth_unstable(commit.listed);
+                rows.truncate(commit.listed);
+            }
+            rows.sort_unstable();
+            let slowest =
+                rows.iter().map(|row| self.replica(groups[row.group as usize], commit, gap.is_none()));
+            Traced { gap, serving, count, slowest: slowest.collect() }
+        };
+        commits.iter().zip(tallies).map(finish).collect()
     }
 
-    /// Whether it was open at the commit, and doesn't follow a pin.
-    fn was_due(&self, line: &Line, commit: Commit) -> bool {
-        let was_open = |ms| line.history.opened_ms <= ms && line.absence.is_none_or(|(_, ended)| ms <= ended);
-        commit.time_ms.is_some_and(was_open) && line.report.follower != Some(Aim::Pin)
+    /// A group passes a point when its last rank does.
+    fn standing(&self, group: &[Line], commit: &Commit, may_count: bool) -> Standing {
+        let (mut whole, mut is_lost) = (self.rank(&group[0], commit, may_count).0, false);
+        for line in &group[1..] {
+            let (rank, last) =
+                (self.rank(line, commit, may_count).0, |one: Option<u64>, other| Some(one?.max(other?)));
+            // The other ranks close when one has died, and the group still counts as a loss.
+            is_lost |= [&whole, &rank].iter().any(|it| it.is_counted && it.has_died);
+            whole = Standing {
+                is_counted: whole.is_counted && rank.is_counted || is_lost,
+                has_died: whole.has_died || rank.has_died,
+                asked_ms: last(whole.asked_ms, rank.asked_ms),
+                serving_ms: last(whole.serving_ms, rank.serving_ms),
+                until_ms: whole.until_ms.min(rank.until_ms),
+            };
+        }
+        whole
     }
 
-    /// A replica's row, without its names, and the report that has those. A group passes a point when its last rank does.
-    fn replica(
+    /// It also gives the rank's update to this version, and the first from there on that it has loaded.
+    fn rank(
         &self,
-        group: &[Line<'a>],
-        commit: Commit,
+        line: &Line<'a>,
+        commit: &Commit,
         may_count: bool,
-    ) -> Option<(ReplicaTrace, &'a ReaderReport)> {
-        let is_listed = |row: &ReplicaTrace| row.is_counted || row.update.is_some();
-        if let [line] = group {
-            return Some((self.rank(line, commit, may_count), line.report)).filter(|(row, _)| is_listed(row));
-        }
-        let ranks =
-            Vec::from_iter(group.iter().map(|line| (self.rank(line, commit, may_count), line.report)));
-        let rows = || ranks.iter().map(|(row, _)| row);
-        let last = |time: &dyn Fn(&ReplicaTrace) -> Option<u64>| {
-            rows().try_fold(0, |last: u64, row| Some(last.max(time(row)?)))
-        };
-        let mark = |mark: fn(&Marks) -> Option<u64>| last(&|row| mark(&row.update.as_ref()?.marks));
-        let update = mark(|it| Some(it.asked_ms)).map(|asked_ms| UpdateTrace {
-            version: commit.version,
-            marks: Marks {
-                asked_ms,
-                staged_ms: mark(|it| it.staged_ms),
-                paused_ms: mark(|it| it.paused_ms),
-                loaded_ms: mark(|it| it.loaded_ms),
-                first_token_ms: None,
-            },
-            received_bytes: rows()
-                .flat_map(|row| &row.update)
-                .fold(0, |sum, it| it.received_bytes.saturating_add(sum)),
-            recomputed_tokens: 0,
-            note: rows().find_map(|row| row.update.as_ref()?.note.clone()),
-        });
-        let mut whole = ReplicaTrace {
-            is_counted: rows().all(|row| row.is_counted),
-            update,
-            serving_ms: last(&|row| row.serving_ms),
-            until_ms: rows().map(|row| row.until_ms).min().unwrap_or(0),
-            overtaken_by: rows().filter_map(|row| row.overtaken_by).max(),
-            ..Default::default()
-        };
-        // The rank to name is one that has died, or else the last to end the phase that took longest.
-        let phase = whole.delay().0;
-        let (to_blame, report) = ranks.iter().max_by_key(|(row, _)| {
-            let end_ms = row.update.as_ref().and_then(|UpdateTrace { marks, .. }| match phase {
-                Phase::Unasked => Some(marks.asked_ms),
-                Phase::Staging => marks.staged_ms,
-                Phase::Waiting => marks.paused_ms,
-                _ => marks.loaded_ms,
-            });
-            (has_died(row.absence), row.absence, end_ms.unwrap_or(u64::MAX))
-        })?;
-        (whole.last_rank, whole.absence, whole.busy_with) =
-            (Some(report.rank), to_blame.absence, to_blame.busy_with);
-        // The others close when one has died.
-        whole.is_counted |= has_died(to_blame.absence) && to_blame.is_counted;
-        is_listed(&whole).then_some((whole, *report))
-    }
-
-    fn rank(&self, line: &Line, commit: Commit, may_count: bool) -> ReplicaTrace {
-        let (before, mut from_here) = line.history.around(commit.version);
+    ) -> (Standing, [Option<&'a UpdateTrace>; 2]) {
+        let (_, mut from_here) = line.history.around(commit.version);
         let own = from_here.clone().next().filter(|update| update.version == commit.version);
         let served = from_here.find(|update| update.marks.loaded_ms.is_some());
         let origin_ms = commit.time_ms.or(own.map(|update| update.marks.asked_ms)).unwrap_or(0);
         let since = |ms: u64| ms.saturating_sub(origin_ms);
-        let later = served.filter(|update| update.version != commit.version);
-        let absence = line.absence.filter(|_| served.is_none());
+        let (absence, ended_ms) = line.absence.filter(|_| served.is_none()).unzip();
         let is_on_a_pin = || {
             let held = line.report.version.filter(|_| line.report.follower.is_none());
             own.or(served).is_none()
                 && held.zip(self.model).is_some_and(|(held, model)| model.is_pinned(held))
         };
-        let has_closed = matches!(absence, Some((Absence::Closed, _)));
-        let was_busy = |update: &&UpdateTrace| update.serving_ms().is_none_or(|ms| ms > origin_ms);
-        let until_ms = later.map(|it| it.marks.asked_ms).or(absence.map(|(_, ms)| ms)).unwrap_or(u64::MAX);
-        ReplicaTrace {
-            is_followed: line.report.follower.is_some(),
-            is_counted: may_count && self.was_due(line, commit) && !has_closed && !is_on_a_pin(),
-            update: own
-                .map(|it| UpdateTrace { marks: it.marks.moved_to(since(it.marks.asked_ms)), ..it.clone() }),
+        let left_ms = served.filter(|it| it.version != commit.version).map(|later| later.marks.asked_ms);
+        let standing = Standing {
+            is_counted: may_count
+                && line.was_due(commit)
+                && absence != Some(Absence::Closed)
+                && !is_on_a_pin(),
+            has_died: has_died(absence),
+            asked_ms: own.map(|update| since(update.marks.asked_ms)),
             serving_ms: served.and_then(UpdateTrace::serving_ms).map(since),
-            overtaken_by: later.map(|update| update.version),
-            busy_with: before.filter(was_busy).map(|update| update.version),
-            until_ms: since(until_ms.min(self.now_ms)),
-            absence: absence.map(|(how, _)| how),
-            trouble: line.report.course.trouble.as_ref().filter(|_| served.is_none()).cloned(),
-            ..Default::default()
+            until_ms: since(left_ms.or(ended_ms).unwrap_or(u64::MAX).min(self.now_ms)),
+        };
+        (standing, [own, served])
+    }
+
+    fn replica(&self, group: &[Line<'a>], commit: &Commit, may_count: bool) -> ReplicaTrace {
+        let mut ranks = Vec::from_iter(group.iter().map(|line| self.describe_rank(line, commit, may_count)));
+        if ranks.len() == 1 {
+            return ranks.remove(0);
         }
+        let Standing { is_counted, asked_ms, serving_ms, until_ms, .. } =
+            self.standing(group, commit, may_count);
+        let updates = || ranks.iter().flat_map(|rank| &rank.update);
+        let last = |mark: fn(&Marks) -> Option<u64>| {
+            updates().try_fold(0, |last: u64, it| Some(last.max(mark(&it.marks)?)))
+        };
+        let update = asked_ms.map(|asked_ms| UpdateTrace {
+            version: commit.version,
+            marks: Marks {
+                asked_ms,
+                staged_ms: last(|it| it.staged_ms),
+                paused_ms: last(|it| it.paused_ms),
+                loaded_ms: last(|it| it.loaded_ms),
+                first_token_ms: None,
+            },
+            received_bytes: updates().fold(0, |sum, it| it.received_bytes.saturating_add(sum)),
+            recomputed_tokens: 0,
+            note: updates().find_map(|update| update.note.clone()),
+        });
+        let whole = ReplicaTrace { is_counted, update, serving_ms, until_ms, ..Default::default() };
+        // The rank to name is one that has died, or else the last to end the phase that took longest.
+        let phase = whole.delay().0;
+        let to_blame = ranks.into_iter().zip(group).max_by_key(|(rank, _)| {
+            let end_ms = rank.update.as_ref().and_then(|UpdateTrace { marks, .. }| match phase {
+                Phase::Unasked => Some(marks.asked_ms),
+                Phase::Staging => marks.staged_ms,
+                Phase::Waiting => marks.paused_ms,
+                _ => marks.loaded_ms,
+            });
+            (has_died(rank.absence), rank.absence, end_ms.unwrap_or(u64::MAX))
+        });
+        let (rank, line) = to_blame.expect("a group has a rank");
+        ReplicaTrace {
+            last_rank: Some(line.report.rank),
+            is_counted,
+            update: whole.update,
+            serving_ms,
+            until_ms,
+            ..rank
+        }
+    }
+
+    fn describe_rank(&self, line: &Line<'a>, commit: &Commit, may_count: bool) -> ReplicaTrace {
+        let (standing, [own, served]) = self.rank(line, commit, may_count);
+        let was_busy = |update: &&UpdateTrace| update.serving_ms().is_none_or(|ms| Some(ms) > commit.time_ms);
+        let (before, _) = line.history.around(commit.version);
+        ReplicaTrace {
+            name: line.report.name.clone(),
+            host: line.report.host.clone(),
+            last_rank: None,
+            is_followed: line.report.follower.is_some(),
+            is_counted: standing.is_counted,
+            update: own
+                .zip(standing.asked_ms)
+                .map(|(it, ms)| UpdateTrace { marks: it.marks.moved_to(ms), ..it.clone() }),
+            serving_ms: standing.serving_ms,
+            overtaken_by: served.map(|update| update.version).filter(|version| *version != commit.version),
+            busy_with: before.filter(|_| standing.is_counted).filter(was_busy).map(|update| update.version),
+            until_ms: standing.until_ms,
+            absence: line.absence.filter(|_| served.is_none()).map(|(how, _)| how),
+            trouble: line.report.course.trouble.clone().filter(|_| served.is_none()),
+        }
+    }
+}
+
+fn serving(rows: &[Row]) -> Serving {
+    let counted = || rows.iter().filter(|row| row.is_counted.0);
+    let mut times = Vec::from_iter(counted().filter(|row| !row.is_awaited.0).map(|row| row.took_ms.0));
+    let died = counted().filter(|row| row.has_died).count();
+    let (replicas, serving) = (counted().count() - died, times.len());
+    let [half_ms, most_ms, all_ms] = [50, 95, 100].map(|percent| {
+        let place = (replicas * percent).div_ceil(100).checked_sub(1).filter(|place| *place < serving)?;
+        Some(*times.select_nth_unstable(place).1)
+    });
+    Serving {
+        replicas: replicas as u64,
+        serving: serving as u64,
+        died: died as u64,
+        half_ms,
+        most_ms,
+        all_ms,
     }
 }

@@ -12,11 +12,13 @@ use reshard_wire::{
 use super::{Record, SYNCS_KEPT, Timeline};
 use crate::{
     Step,
-    fleet::{Commit, Fleets, Replicas},
+    fleet::{Commit, Fleets, Replicas, Traced},
 };
 
 /// The most replicas that one trace lists.
 const MAX_REPLICAS_LISTED: usize = 8192;
+/// A history has fewer versions where more would make it look at over this many updates, since syncs wait meanwhile.
+const UPDATES_IN_A_HISTORY: usize = 1 << 16;
 /// How many of a model's syncs a summary looks through for one that 95% of the replicas serve.
 const SYNCS_SUMMARIZED: usize = 4;
 
@@ -43,8 +45,8 @@ impl Timeline {
     }
 
     fn summary(&self, step: &Step, model: &str, replicas: &Replicas) -> ModelTrace {
-        let syncs = self.syncs_of(step, model).into_iter().rev().take(SYNCS_SUMMARIZED);
-        let mut syncs = syncs.filter_map(|(_, publish)| self.sync(step, publish, replicas, None));
+        let last = self.syncs_of(step, model).into_values().rev().take(SYNCS_SUMMARIZED);
+        let mut syncs = self.syncs(step, replicas, last.map(|publish| (publish, None))).into_iter();
         let is_served = |sync: &SyncTrace| sync.serving.most_ms.is_some();
         let newest = syncs.next();
         let served = newest.as_ref().filter(|it| !is_served(it)).and_then(|_| syncs.find(is_served));
@@ -75,14 +77,14 @@ impl Timeline {
             None => known.last_key_value().map(|(_, publish)| *publish),
         };
         let others = known.into_values().rev().filter(|publish| with_history && Some(*publish) != chosen);
+        let others = others.take(UPDATES_IN_A_HISTORY / replicas.traced().max(1));
         let wanted =
             chosen.map(|publish| (publish, Some(listed))).into_iter().chain(others.map(|it| (it, None)));
-        let syncs = wanted.filter_map(|(publish, listed)| self.sync(step, publish, &replicas, listed));
         let (deaths, recent_deaths) = replicas.deaths();
         Ok(ModelTrace {
             model: model.to_owned(),
             led_for_ms: step.unix_ms.saturating_sub(self.start.as_ref().map_or(0, |start| start.unix_ms)),
-            syncs: syncs.collect(),
+            syncs: self.syncs(step, &replicas, wanted),
             readers: with_history.then(|| fleets.furthest_behind(step, model, listed)),
             deaths,
             recent_deaths,
@@ -99,34 +101,37 @@ impl Timeline {
         all.into_iter().rev().take(SYNCS_KEPT).collect()
     }
 
-    /// It lists the hosts and the ranks only if it lists a number of replicas.
-    fn sync(
+    /// Each lists its hosts and its ranks only if it is to list a number of replicas.
+    fn syncs(
         &self,
         step: &Step,
-        publish: PublishId,
         replicas: &Replicas,
-        listed: Option<usize>,
-    ) -> Option<SyncTrace> {
-        let unrecorded = if self.records.contains_key(&publish) {
-            None
-        } else {
-            Record::new(step, self.start.as_ref(), publish)
-        };
-        let record = self.records.get(&publish).or(unrecorded.as_ref())?;
-        let time_ms = record.is_timed_here.then_some(record.time_ms);
-        let traced = replicas.trace(Commit { version: record.version, time_ms }, listed.unwrap_or(1));
-        let mut trainer = record.trainer.clone();
-        trainer.iter_mut().filter(|_| listed.is_none()).for_each(|trainer| trainer.ranks.clear());
-        let is_dropped = unrecorded.is_some() && step.catalog.version_of(publish)?.info.reverted_to.is_none();
-        Some(SyncTrace {
-            sync: record.report(publish, listed.is_some()),
-            step: record.step,
-            gap: traced.gap.or(is_dropped.then_some(reshard_wire::Gap::Forgotten)),
-            trainer,
-            serving: traced.serving,
-            replica_count: traced.count,
-            replicas: traced.slowest,
-        })
+        wanted: impl Iterator<Item = (PublishId, Option<usize>)>,
+    ) -> Vec<SyncTrace> {
+        let (mut syncs, mut commits) = (Vec::new(), Vec::new());
+        for (publish, listed) in wanted {
+            let unrecorded = Record::new(step, self.start.as_ref(), publish)
+                .filter(|_| !self.records.contains_key(&publish));
+            let Some(record) = self.records.get(&publish).or(unrecorded.as_ref()) else { continue };
+            let time_ms = record.is_timed_here.then_some(record.time_ms);
+            commits.push(Commit { version: record.version, time_ms, listed: listed.unwrap_or(1) });
+            let mut trainer = record.trainer.clone();
+            trainer.iter_mut().filter(|_| listed.is_none()).for_each(|trainer| trainer.ranks.clear());
+            syncs.push(SyncTrace {
+                sync: record.report(publish, listed.is_some()),
+                step: record.step,
+                gap: None,
+                trainer,
+                serving: Default::default(),
+                replica_count: 0,
+                replicas: Vec::new(),
+            });
+        }
+        for (sync, Traced { gap, serving, count, slowest }) in syncs.iter_mut().zip(replicas.trace(&commits))
+        {
+            (sync.gap, sync.serving, sync.replica_count, sync.replicas) = (gap, serving, count, slowest);
+        }
+        syncs
     }
 }
 

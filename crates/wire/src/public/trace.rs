@@ -312,7 +312,7 @@ pub struct SyncTrace {
     pub step: Option<i64>,
     /// What isn't known.
     pub gap: Option<Gap>,
-    /// Absent for a revert, and if there is a gap.
+    /// Absent for a revert, for another leader's commit, and once newer syncs have taken its place.
     pub trainer: Option<TrainerTrace>,
     /// When the replicas served it.
     pub serving: Serving,

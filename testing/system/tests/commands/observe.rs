@@ -291,7 +291,7 @@ async fn a_timeline_shows_in_the_metrics_and_the_commands_and_a_wrong_name_is_re
     let file = traced["file"].as_str().unwrap();
     assert_eq!(file, "script-document-title--ran---script--img-src-x-2.trace.json");
     let document: Value = serde_json::from_slice(&fs::read(cluster.home.path(file)).unwrap()).unwrap();
-    assert_eq!(document["traceEvents"][0]["args"]["name"], format!("{NAME} version 2, step 0"));
+    assert_eq!(document["traceEvents"][0]["args"]["name"], format!("{NAME} version 2, step 0  #"));
     let most_ms =
         traced["trainer"]["lead_ms"].as_u64().unwrap() + traced["serving"]["most_ms"].as_u64().unwrap();
 
@@ -309,7 +309,7 @@ async fn a_timeline_shows_in_the_metrics_and_the_commands_and_a_wrong_name_is_re
 
     cluster.run(&["trace", "absent"]).fails(NotFound, &["absent"]);
     cluster.run(&["trace", NAME, "3"]).fails(NotFound, &["no version 3 yet"]);
-    cluster.run(&["trace", NAME, "--out", "no/folder/t.json"]).fails(NotFound, &["no/folder"]);
+    cluster.run(&["trace", NAME, "--out", "no/folder/t.json"]).fails(InvalidArgument, &["no/folder"]);
     for (query, code) in [("model=absent", 404), ("model=", 400), ("model=m&version=%3Cb%3E", 400)] {
         let (found, page) = get(&address, &format!("/?{query}"), &bearer(&token));
         assert!(found == code && !page.contains("<b>"), "{page}");
