@@ -47,7 +47,15 @@ Its readers took 6 CPU-s in place of 19, and its stagers 6.2 in place of 5.3.
 We expected the node's sums to cost 0.12, a read from memory. And we had left out the copy, which had hidden behind the checksums: rows of 1,068 bytes weren't streamed or prefetched, since they end within a cache line.
 Such rows are now joined in the first-level cache, and streamed from there, which took one thread from 3.2 to 3.6 GB/s to 4.9 to 5.2. The sum's table of keys was also made again for each cell's first and last rows.
 
+## Narrow columns, again
+
+`columns` still took 2.4 s in its first four versions, whose arrays are summed. A piece has 64 bytes in each of 2,000 arrays, and each such box was a tile of its own and a miss of the cache.
+In the staging buffer those boxes lie side by side, so tensors that follow each other are now one more axis of the sum. The reader sums its cells there, just before their checksum, and takes that as the piece's sum if the cells have exactly its bytes.
+It checks the buffer again after the copy, as it did. With eight hosts on the busy machine, readers took 0.51 to 0.61 CPU-s/GB in versions 2 to 4, and 0.49 to 0.51 in later ones. The 1.8 above is from another day.
+
+The node spent an eighth of its time on reading such parcels back for their cells' checksums. It now takes those while the bytes arrive.
+
 ## What is left
 
-The node reads each cut parcel back from memory. Summing it while it arrives would need cells that follow the pieces of the payload.
+The node reads a parcel that the seams cut back from memory. Summing it while it arrives would need cells that follow the pieces of the payload.
 Views that take different small tensors of one parcel, and the same boxes of them, have no edge between them. Each of those readers checksums that parcel once.

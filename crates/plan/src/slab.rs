@@ -54,8 +54,13 @@ impl Slab<'_> {
     pub fn sum(&self, inner: &Region, bytes: &[u8], extent_offset: u64) -> Sum {
         let Take { element_bytes, cell_region, block_offset, first_member, .. } = self.take;
         let ((strides, start), box_bytes) = (self.locate(inner), self.box_bytes());
+        // Tensors that follow each other are one more axis, so that small boxes share a tile.
+        let is_run =
+            self.members.last().map(|last| (last - self.members[0]) as usize + 1) == Some(self.members.len());
+        let (run, firsts) = if is_run { (self.members.len(), &self.members[..1]) } else { (1, self.members) };
         let axes = (0..inner.dims()).rev().map(|axis| (inner.0[axis].len(), strides[axis]));
-        let starts = (0..self.members.len() as u64).map(|number| start + number * box_bytes);
+        let axes = axes.chain([(run as u64, box_bytes)]);
+        let starts = (0..firsts.len() as u64).map(|number| start + number * box_bytes);
         let boxes = Boxes::in_buffer(Buffer::of(bytes), *element_bytes as usize, axes, starts, [0]);
         let strides = region::strides(&cell_region.size(), *element_bytes);
         let first = block_offset + region::dot(&inner.origin_in(cell_region), &strides);
@@ -65,8 +70,8 @@ impl Slab<'_> {
         with_summer(|summer| {
             summer.sum(
                 &boxes,
-                strides.iter().rev().map(|&stride| stride as u32),
-                self.members.iter().map(start),
+                strides.iter().rev().chain([&member_bytes]).map(|&stride| stride as u32),
+                firsts.iter().map(start),
             )
         })
     }

@@ -141,17 +141,26 @@ impl<'a> Sorting<'a> {
         !self.is_in_order || self.slabs.windows(2).any(differ)
     }
 
-    /// What the cells with these numbers each add to the extent's sum, as they lie in the unsorted parcel. If that is in
-    /// order, each cell is unbroken, and gets its checksum. That is far quicker for the narrow boxes that such parcels have.
-    pub fn sums(&self, parcel: &[u8], cells: impl IntoIterator<Item = usize>) -> Vec<Sum> {
-        let sum = |cell: usize| {
-            let (number, cell) = &self.cells[cell];
-            if self.is_in_order {
-                return checksum(&parcel[cell.staged as usize..][..cell.bytes() as usize]).into();
+    /// What a cell adds to the extent's sum, as it lies in the unsorted parcel.
+    pub fn sum(&self, parcel: &[u8], cell: usize) -> Sum {
+        let (number, cell) = &self.cells[cell];
+        self.slabs[*number].sum(&cell.region, parcel, self.extent_offset)
+    }
+
+    /// The value by which a cell is checked. That is its [sum](Self::sum), unless the parcel is in order. Each cell is
+    /// then unbroken, and gets its checksum, which is quicker.
+    pub fn check_value(&self, parcel: &[u8], cell: usize) -> Sum {
+        match self.is_in_order {
+            true => {
+                checksum(&parcel[self.cells[cell].1.staged as usize..][..self.bytes(cell) as usize]).into()
             }
-            self.slabs[*number].sum(&cell.region, parcel, self.extent_offset)
-        };
-        cells.into_iter().map(sum).collect()
+            false => self.sum(parcel, cell),
+        }
+    }
+
+    /// The bytes of a cell.
+    pub fn bytes(&self, cell: usize) -> u64 {
+        self.cells[cell].1.bytes()
     }
 
     /// The numbers of the cells of which a view with this plan takes anything.

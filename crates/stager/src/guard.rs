@@ -10,7 +10,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use reshard_base::Hash;
+use reshard_base::{Checksum, Hash};
 use reshard_plan::{CellSums, Plan, Seams, Sorting, Sum, chunk_checksum};
 use reshard_wire::message::ParcelName;
 
@@ -20,12 +20,41 @@ const SUMMED_BYTES: usize = 16 * PAGE_BYTES;
 /// It bounds the message that has the sums of a buffer's cells. A parcel with more than its share is checked whole.
 const MAX_CELLS: usize = 1 << 20;
 
-/// The sums of the cells of a parcel that has just been verified, if views share it.
-pub(crate) fn sum_cells(plan: &Plan, seams: &Seams, name: ParcelName, parcel: &[u8]) -> Option<Vec<Sum>> {
-    let sorting = (!seams.is_empty()).then(|| Sorting::new(plan, seams, name.index))?;
-    let (count, key) = (sorting.cell_count(), key_of(name, &sorting));
-    let is_of_use = sorting.is_shared() && count <= MAX_CELLS / plan.parcel_count() as usize;
-    is_of_use.then(|| sorting.sums(parcel, 0..count).into_iter().map(|sum| sum + key).collect())
+/// Finds the values of the cells of a parcel that views share, as it arrives.
+pub(crate) struct CellSummer<'a> {
+    sorting: Sorting<'a>,
+    key: Sum,
+    /// If the parcel is in order, the checksums of the cells that have come, and that of the start of the next with its bytes.
+    ended: Vec<Sum>,
+    open: (u64, usize),
+}
+
+impl<'a> CellSummer<'a> {
+    pub fn new(plan: &'a Plan, seams: &Seams, name: ParcelName) -> Option<Self> {
+        let sorting = (!seams.is_empty()).then(|| Sorting::new(plan, seams, name.index))?;
+        let is_of_use =
+            sorting.is_shared() && sorting.cell_count() <= MAX_CELLS / plan.parcel_count() as usize;
+        is_of_use.then(|| Self { key: key_of(name, &sorting), sorting, ended: Vec::new(), open: (0, 0) })
+    }
+
+    /// Takes the parcel's next bytes, while they are in the core's cache.
+    pub fn add(&mut self, mut piece: &[u8]) {
+        while self.sorting.is_in_order() && !piece.is_empty() {
+            let (len, (checksum, done)) = (self.sorting.bytes(self.ended.len()) as usize, self.open);
+            let part = piece.split_off(..piece.len().min(len - done)).expect("it is no longer");
+            self.open = (Checksum::extend(checksum, part), done + part.len());
+            if self.open.1 == len {
+                self.ended.push(std::mem::take(&mut self.open).0.into());
+            }
+        }
+    }
+
+    /// The values, once the parcel has been verified.
+    pub fn finish(mut self, parcel: &[u8]) -> Vec<Sum> {
+        let left = self.ended.len()..self.sorting.cell_count();
+        self.ended.extend(left.map(|cell| self.sorting.check_value(parcel, cell)));
+        self.ended.into_iter().map(|sum| sum + self.key).collect()
+    }
 }
 
 /// It is added to every cell's sum, so that another version's bytes fail too.
@@ -60,6 +89,7 @@ struct Sums {
     /// Those of its pages, or `None` if it was damaged before its first check.
     pages: OnceLock<Option<Vec<u64>>>,
     checked: OnceLock<Sum>,
+    columns: OnceLock<(Sum, u64)>,
 }
 
 impl Guard {
@@ -101,6 +131,11 @@ impl Guard {
         self.parcels.get(index as usize)?.checked.get().copied()
     }
 
+    /// If the parcel has columns that were cut apart, the sum and the bytes of those that the view takes anything of.
+    pub fn sum_of_columns(&self, index: u32) -> Option<(Sum, u64)> {
+        self.parcels.get(index as usize)?.columns.get().copied()
+    }
+
     /// Whether what is `taken` of a parcel, which lies in these `runs` of its pages, is as it was cut.
     pub fn is_sound(&self, buffer: &[u8], index: u32, runs: &[Range<usize>], taken: Taken<'_>) -> bool {
         let parcel = self.plan.parcel(index);
@@ -114,7 +149,8 @@ impl Guard {
         if let (Taken::View(view) | Taken::SummedView(view), Some(cells)) =
             (taken, self.cells.parcels.get(&index))
         {
-            return self.has_sound_cells(name, bytes, view, (cells, &sums.checked));
+            let will_be_summed = matches!(taken, Taken::SummedView(_));
+            return self.has_sound_cells(name, bytes, (view, will_be_summed), (cells, sums));
         }
         let mut is_first = false;
         let pages = sums.pages.get_or_init(|| {
@@ -149,21 +185,69 @@ impl Guard {
         is_first || runs.iter().all(is_right)
     }
 
-    /// Whether the cells that a view takes of have the `expected` sums. If those are linear, `checked` gets their total.
+    /// Whether the cells that a view takes of have the `expected` values. It notes their total in `sums`.
     fn has_sound_cells(
         &self,
         name: ParcelName,
         parcel: &[u8],
-        view: &Plan,
-        (expected, checked): (&[Sum], &OnceLock<Sum>),
+        (view, will_be_summed): (&Plan, bool),
+        (expected, sums): (&[Sum], &Sums),
     ) -> bool {
         let sorting = Sorting::new(&self.plan, &self.cells.seams, name.index);
-        let (cells, key) = (sorting.cells_of(view), key_of(name, &sorting));
-        let found = sorting.sums(parcel, cells.iter().copied());
-        let is_sound = cells.iter().zip(&found).all(|(&cell, &sum)| expected.get(cell) == Some(&(sum + key)));
-        if is_sound && !sorting.is_in_order() {
-            _ = checked.set(found.into_iter().sum());
+        let (key, sums_columns) = (key_of(name, &sorting), will_be_summed && sorting.is_in_order());
+        let (mut total, mut bytes) = (Sum::default(), 0);
+        for cell in sorting.cells_of(view) {
+            // The sum comes first, so that the checksum vouches for it.
+            let sum = sums_columns.then(|| sorting.sum(parcel, cell));
+            let found = sorting.check_value(parcel, cell);
+            if expected.get(cell) != Some(&(found + key)) {
+                return false;
+            }
+            (total, bytes) = (total + sum.unwrap_or(found), bytes + sorting.bytes(cell));
         }
-        is_sound
+        if sums_columns {
+            _ = sums.columns.set((total, bytes));
+        } else if !sorting.is_in_order() {
+            _ = sums.checked.set(total);
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reshard_plan::{DType, Declaration, Demand, Layout, Shard};
+
+    use super::*;
+
+    #[test]
+    fn narrow_columns_are_checked_and_summed_where_they_are_staged() {
+        let (shape, names) = ([3, 96], ["a", "b", "c", "d"]);
+        let whole = names.map(|name| Shard::whole(name, DType::U8, &shape));
+        let layout = Layout::seal(&[Declaration::new(&whole, &[], 1).unwrap()]).unwrap();
+        let extent = Vec::from_iter((0..251).cycle().take(layout.bytes() as usize));
+        for taken in [&names[..], &["a", "c", "d"]] {
+            let part = |name, start| Shard::part(name, DType::U8, &shape, &[0, start], &[3, 32]);
+            let views =
+                [0, 32].map(|at| Demand::of(&Vec::from_iter(taken.iter().map(|it| part(*it, at)))).unwrap());
+            let (demand, seams) = (Demand::of_host(&views), Seams::of(&layout, &views));
+            let plan = Arc::new(Plan::new(&layout, &demand));
+            let mut staged = vec![0; plan.bytes() as usize];
+            plan.gather(0).pack(&extent, 0, &mut staged);
+            let name =
+                ParcelName { digest: Hash::of(b"one"), demand: demand.hash(), order: plan.order(), index: 0 };
+            let mut summer = CellSummer::new(&plan, &seams, name).unwrap();
+            staged.chunks(100).for_each(|piece| summer.add(piece));
+            let cells = CellSums { parcels: [(0, summer.finish(&staged))].into(), seams };
+
+            *staged.last_mut().unwrap() ^= 1;
+            let found = views.each_ref().map(|view| {
+                let (own, sums) = (Plan::new(&layout, view), vec![0]);
+                let guard = Guard::new(plan.clone(), name.demand, [name.digest].into(), sums, cells.clone());
+                (guard.is_sound(&staged, 0, &[], Taken::SummedView(&own)), guard.sum_of_columns(0))
+            });
+            let first = Plan::new(&layout, &views[0]).stencil(&layout, 0).unwrap();
+            assert_eq!(found, [(true, Some((first.sum_in(&extent), first.bytes()))), (false, None)]);
+        }
     }
 }

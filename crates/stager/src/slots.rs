@@ -18,7 +18,7 @@ use reshard_wire::{
     message::{Form, Head, ParcelName, Tier},
 };
 
-use crate::{guard::sum_cells, spill::SpillFile, spilled::Record};
+use crate::{guard::CellSummer, spill::SpillFile, spilled::Record};
 
 /// A parcel that is in its slot, verified.
 #[derive(Clone, Copy)]
@@ -120,8 +120,9 @@ impl Slots {
         // SAFETY: the slot is inside the buffer, which `self` keeps alive. The scheduler gives an unfilled parcel to
         // one request at a time, and nothing reads a slot before it is filled.
         let slot = unsafe { &mut *self.slot(buffer, name.index) };
-        read_checked(call, slot, name.begin_checksum(), sum).await?;
-        if let Some(sums) = sum_cells(&self.plan, &self.seams, name, slot) {
+        let mut cells = CellSummer::new(&self.plan, &self.seams, name);
+        read_checked(call, slot, (name.begin_checksum(), sum), cells.as_mut()).await?;
+        if let Some(sums) = cells.map(|cells| cells.finish(slot)) {
             self.cells.lock().insert(name.index, sums);
         }
         Ok(())
@@ -137,7 +138,7 @@ impl Slots {
     ) -> Result<()> {
         let (plan, len) = (self.plan.clone(), self.plan.parcel(name.index).len as usize);
         let mut bytes = file.spares.take();
-        read_checked(call, &mut bytes[..len], name.begin_checksum(), sum).await?;
+        read_checked(call, &mut bytes[..len], (name.begin_checksum(), sum), None).await?;
         let write = move |file: &SpillFile| {
             let written = file.write_parcel(&Record::new(&plan, &file.seams, name), &bytes[..len]);
             written.map(|()| file.spares.give_back(bytes))
@@ -197,10 +198,16 @@ impl Sink for Slots {
 }
 
 /// Reads a payload into a slot while it adds it to `found`, so that each byte goes to memory once, and only once.
-async fn read_checked(call: &mut PeerCall, mut slot: &mut [u8], mut found: Checksum, sum: u64) -> Result<()> {
+async fn read_checked(
+    call: &mut PeerCall,
+    mut slot: &mut [u8],
+    (mut found, sum): (Checksum, u64),
+    mut cells: Option<&mut CellSummer<'_>>,
+) -> Result<()> {
     let len = slot.len();
     let keep = |piece: &[u8]| {
         found.update(piece);
+        cells.iter_mut().for_each(|cells| cells.add(piece));
         copy_past_cache(piece, slot.split_off_mut(..piece.len()).expect("the pieces add up to the length"));
     };
     call.visit_payload(len, keep).await?;

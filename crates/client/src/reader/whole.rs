@@ -108,9 +108,23 @@ impl Whole {
     ) -> Result<(Vec<Sum>, Missing), WriteError> {
         let apply = &*self.planned.apply;
         self.copy_at_once(&self.hold.bound.view, apply, memory, None)?;
-        let sums = memory.sum(pieces, None).map_err(WriteError::torn)?;
+        let sums =
+            self.sums_of_columns().map_or_else(|| memory.sum(pieces, None), Ok).map_err(WriteError::torn)?;
         let missing = self.flipped(apply, false, Some(&sums)).map_err(WriteError::torn)?;
         Ok((sums, missing))
+    }
+
+    /// The pieces' sums, if the check has found them all in columns that were cut apart. Such a piece has a few bytes in
+    /// each of many arrays, where it takes several times as long to sum.
+    fn sums_of_columns(&self) -> Option<Vec<Sum>> {
+        let ((_, guard), bound) = (self.buffer.in_memory()?, &self.hold.bound);
+        let sum_of = |(piece, &extent): (usize, &u32)| {
+            let found =
+                self.planned.plan.parcels_of(extent).filter_map(|parcel| guard.sum_of_columns(parcel));
+            let (sum, bytes) = found.fold((Sum::default(), 0), |all, one| (all.0 + one.0, all.1 + one.1));
+            (bytes == bound.bytes_of([piece])).then_some(sum)
+        };
+        bound.pieces().extents().iter().enumerate().map(sum_of).collect()
     }
 
     /// Fills the memory of `view`, for which `apply` was planned. If `pieces` are given it reads only those, each once, and
