@@ -343,6 +343,7 @@ Each file says how it ended.
 - [Going back to the base stopped the next job](going-back-to-the-base-stops-the-next-job.md)
 - [Suspicions about CUDA that nobody has run](gpu-suspicions.md)
 - [Under gVisor a restart is taken for a copy, and each sandbox for a host](gvisor-restart-is-a-copy.md)
+- [Half a frame keeps a core busy](half-a-frame-keeps-a-core-busy.md)
 - [Bytes that a store had were called lost](handed-over-bytes-called-lost.md)
 - [Held and removed versions escape the quota](held-and-removed-versions-escape-the-quota.md)
 - [A partition deleted a live reader's version](held-version-deleted-in-partition.md)

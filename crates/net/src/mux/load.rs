@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// Calls give way for this long after a more urgent one, since a link's queue must be short before the next one comes.
-const GIVES_WAY_FOR: Duration = Duration::from_secs(10);
+pub(super) const GIVES_WAY_FOR: Duration = Duration::from_secs(10);
 /// The first ranks of large models' patches, and of their whole bytes.
 const PATCHES: u8 = 64;
 const WHOLE: u8 = 128;

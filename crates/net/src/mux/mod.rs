@@ -148,8 +148,7 @@ impl Driver {
         let state = &mut *self.mux.state.lock();
         state.driver.clone_from(context.waker());
         if state.arrivals.is_empty() {
-            state.watch_grace(self.grace.as_mut(), context);
-            state.advance();
+            state.advance_and_watch(self.grace.as_mut(), context);
         }
         while state.is_client && self.idle.as_mut().poll(context).is_ready() {
             let is_unused = state.streams.is_empty() && state.last_used.elapsed() >= MAX_IDLE;
@@ -201,6 +200,7 @@ impl Mux {
             .streams
             .insert(state.last_id, Slot { inflow, outflow: Outflow::of_requests(load), ending: None });
         state.shorten_grace();
+        state.sender.note_call(load);
         Some(state.last_id)
     }
 }

@@ -17,7 +17,7 @@ use tokio::{
 };
 
 use super::{
-    Ending, Frame, HEADER_BYTES, MAX_STREAMS, Outflow, Slot, State,
+    Ending, Frame, HEADER_BYTES, Load, MAX_STREAMS, Outflow, Slot, State,
     frame::{MAX_CREDIT_BYTES, violation},
     wake,
 };
@@ -208,13 +208,27 @@ impl State {
         }
     }
 
+    /// [`Self::advance`] for the driver, which needn't be woken to watch a frame that it has offered itself.
+    pub(super) fn advance_and_watch(&mut self, mut timer: Pin<&mut Sleep>, context: &mut Context<'_>) {
+        self.watch_grace(timer.as_mut(), context);
+        let was_watched = std::mem::replace(&mut self.receiver.is_grace_watched, true);
+        self.advance();
+        self.receiver.is_grace_watched = was_watched;
+        if let Some(offered) = self.receiver.offered.filter(|_| !was_watched) {
+            timer.as_mut().reset(offered + self.grace());
+            self.receiver.is_grace_watched = true;
+            timer.poll(context).is_ready().then(|| context.waker().wake_by_ref());
+        }
+    }
+
+    fn grace(&self) -> Duration {
+        if self.streams.len() > 1 { GRACE } else { GRACE_ALONE }
+    }
+
     /// Has a frame put aside once it has waited for too long.
-    pub(super) fn watch_grace(&mut self, mut timer: Pin<&mut Sleep>, context: &mut Context<'_>) {
+    fn watch_grace(&mut self, mut timer: Pin<&mut Sleep>, context: &mut Context<'_>) {
         while !self.receiver.is_grace_watched || timer.as_mut().poll(context).is_ready() {
-            let due = self
-                .receiver
-                .offered
-                .map(|since| since + if self.streams.len() > 1 { GRACE } else { GRACE_ALONE });
+            let due = self.receiver.offered.map(|since| since + self.grace());
             let later = due.filter(|due| *due > Instant::now());
             self.receiver.is_grace_watched = later.is_some();
             let Some(later) = later else {
@@ -283,6 +297,7 @@ impl State {
                 let outflow = Outflow::of_answers(rank, usize::from(window_kib) << 10);
                 self.streams
                     .insert(id, Slot { inflow: Inflow::new(FIRST_WINDOW_BYTES), outflow, ending: None });
+                self.sender.note_call(Load { rank });
                 self.arrivals.push_back(id);
                 self.driver.wake_by_ref();
             }

@@ -15,6 +15,7 @@ use tokio::{io::Interest, time::Instant};
 use super::{
     Frame, Load, State,
     frame::{MAX_BODY_BYTES, violation},
+    load::GIVES_WAY_FOR,
     receiving::{FIRST_WINDOW_BYTES, MIN_WINDOW_BYTES},
     wake,
 };
@@ -30,6 +31,9 @@ const URGENT_BYTES: usize = 1 << 10;
 const FAIR_EVERY: u64 = 16;
 /// The bounds of what the kernel may hold unsent, and its start.
 const MIN_SLICE_BYTES: usize = MIN_WINDOW_BYTES / 2;
+/// The lower bound while it has only calls for large models. Short slices cost both ends a wake-up each, and are there for
+/// short calls to overtake.
+const MIN_LARGE_SLICE_BYTES: usize = 2 * MAX_QUEUED_BYTES;
 const FIRST_SLICE_BYTES: usize = 64 << 10;
 const MAX_SLICE_BYTES: usize = 4 << 20;
 /// That doubles if the socket has room again sooner than the first of these, and halves if later than the second.
@@ -96,6 +100,8 @@ pub(super) struct Sender {
     /// How much the kernel may hold unsent.
     slice_bytes: usize,
     max_body_bytes: usize,
+    /// When it has last had a call that isn't for a large model.
+    last_short_call: Option<Instant>,
     pub frames: u64,
     bytes: u64,
     last_frame_bytes: usize,
@@ -115,6 +121,7 @@ impl Sender {
             waiting,
             full_since,
             slice_bytes,
+            last_short_call: None,
             max_body_bytes: if wire.is_encrypted() { TLS_BATCH_BYTES } else { MAX_BODY_BYTES },
             frames,
             bytes,
@@ -128,6 +135,10 @@ impl Sender {
         self.are_notes_due = true;
     }
 
+    pub fn note_call(&mut self, load: Load) {
+        self.last_short_call = (!load.is_large()).then(Instant::now).or(self.last_short_call);
+    }
+
     fn body_bytes(&self) -> usize {
         self.slice_bytes.min(self.max_body_bytes)
     }
@@ -136,9 +147,11 @@ impl Sender {
         let Some(since) = self.full_since.take().filter(|_| !wire.socket.is_loopback()) else { return };
         let fitting = match since.elapsed() {
             waited if waited < QUICK => (2 * self.slice_bytes).min(MAX_SLICE_BYTES),
-            waited if waited > SLOW => (self.slice_bytes / 2).max(MIN_SLICE_BYTES),
+            waited if waited > SLOW => self.slice_bytes / 2,
             _ => self.slice_bytes,
         };
+        let has_short_calls = self.last_short_call.is_some_and(|last| last.elapsed() < GIVES_WAY_FOR);
+        let fitting = fitting.max(if has_short_calls { MIN_SLICE_BYTES } else { MIN_LARGE_SLICE_BYTES });
         if std::mem::replace(&mut self.slice_bytes, fitting) != fitting {
             wire.socket.limit_unsent(fitting);
         }
