@@ -289,6 +289,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [quicker-fills](quicker-fills.md) | Saving gives way to a relaunched trainer's fill, and both read past the page cache | |
 | [returns-on-twelve-machines](returns-on-twelve-machines.md) | Stores that get their chains back, and keepers, with the real job's bytes on each host | |
 | [the-real-job](the-real-job.md) | 140 GB on 96 machines at default settings, with faults | |
+| [first-version](first-version.md) | Large extents are announced with one copy, second copies give way to owners, and requests span several extents. | |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase of the real job beside its limit, its tail, and what the machines do in it. | |
 | [the-target](the-target.md) | A trillion parameters for 1,024 hosts: its counts as run, and its bytes on paper | |
 | [near-the-roofline](near-the-roofline.md) | A sync uses the cores that a fast host has, and deltas are announced as they come. | |

@@ -112,5 +112,5 @@ Wheels of 694d1db4 and of 0.6 ran once each, in that order, on the same 96 VMs o
 | Its block, s, and its stagers' CPU-s | 0.54, 1,983 | **3.1, 3,696** |
 
 - **A sync of 2% is a tenth shorter, and still over three times its limit.** The pause has halved, but staging now ends later after the commit, which takes back much of that. The slowest block has hardly moved.
-- **The first version costs stagers nearly twice the processor time, and blocks the trainer for longer.** Neither is traced. Stores still send 2.8 models.
+- **The first version costs stagers nearly twice the processor time, and blocks the trainer for longer.** Stores still send 2.8 models. All three were [traced later](first-version.md).
 - An earlier pair of runs was lost: the first machine's report was too large for one fetch from all, and I gave the machines back before I saw that.

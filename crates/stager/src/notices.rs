@@ -92,7 +92,7 @@ impl Herald {
                 );
                 let routes = peers.routes(roster, &layout, true, orders.key, &weights, true).await;
                 let mut routes = routes.with_keepers(peers.keep.table(), place, true);
-                routes.deal_by_keeper(&weights, (0..layout.extent_count()).map(|it| orders.parcels_of(it)));
+                routes.set_extents(&weights, (0..layout.extent_count()).map(|it| orders.parcels_of(it)));
                 routes
             }
             None => Routes::direct(true),

@@ -26,6 +26,12 @@ impl Duties {
         open > 0 || last_ended.is_some_and(|ended| ended.elapsed() < DUTY_LINGERS)
     }
 
+    /// How long ago the last one ended, unless there has been none.
+    pub fn idle_for(&self) -> Option<Duration> {
+        let (open, last_ended) = *self.0.lock();
+        if open > 0 { Some(Duration::ZERO) } else { last_ended.map(|ended| ended.elapsed()) }
+    }
+
     /// Waits until none is pressing, but no longer than this.
     pub async fn end_or(&self, longest: Duration) {
         let end = Instant::now() + longest;

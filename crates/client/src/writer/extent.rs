@@ -23,6 +23,8 @@ use super::{
 
 /// A version with fewer extents than this commits too soon for an early report to gain anything.
 const MIN_EXTENTS_TO_HURRY: u32 = 16;
+/// An extent of this many bytes costs the leader far less to hear of twice than it costs a link to carry.
+const MIN_BYTES_TO_HURRY: u32 = 4 << 20;
 /// The pause after every store has failed an extent.
 const ROUND_PAUSE: Duration = Duration::from_millis(200);
 /// The most failed rounds that lengthen the patience.
@@ -184,12 +186,12 @@ impl Extent {
         }
     }
 
-    /// Lets readers start on each host's first extent while the second copies are still on their way. That
-    /// is enough to fill their links, and a receipt for every first copy would double the leader's work.
+    /// Lets readers start on a large extent, and on each host's first, while the second copy is still on its way.
+    /// A receipt for every small one would double the leader's work.
     /// A delta's second copy comes too soon after its first for that to gain anything.
     fn report_first_copy(&self, holder: NodeId, is_delta: bool) {
         let (rank, publish) = (self.rank().clone(), self.offer.seal.id.publish);
-        if self.offer.turn == 0
+        if (self.offer.turn == 0 || self.offer.seal.len >= MIN_BYTES_TO_HURRY)
             && !publish.is_origin()
             && self.is_whole()
             && rank.layout.extent_count() >= MIN_EXTENTS_TO_HURRY

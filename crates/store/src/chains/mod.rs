@@ -42,7 +42,7 @@ pub(crate) struct Chains {
     pub index: Mutex<Index>,
     pub files: Arc<Files>,
     pub traffic: Traffic,
-    /// The whole extents that are being rebuilt for somebody who waits, such as a relaunched trainer.
+    /// The whole extents that are being read or rebuilt for somebody who waits, such as an owner or a relaunched trainer.
     pub rebuilds: Duties,
     /// The writer groups that may publish again. Each heartbeat sets it.
     pub open_groups: watch::Sender<BTreeSet<u64>>,

@@ -5,6 +5,10 @@
 //!
 //! A writer may be paused while it is let in, and keeps its place and its memory until the store gives up on it. So
 //! each writer group has places of its own, and may take only half of the memory that the other groups have left.
+//!
+//! A trainer host's link carries second copies, and the extents that owners take. It is shared by the number of flows, and
+//! the owners' bytes have two more hops to go. So large extents come two at a time while that matters. See
+//! `journal/first-version.md`.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -16,6 +20,12 @@ use tokio::{
 
 /// How many of one writer group's extents are read from the network at a time.
 const ADMITTED: usize = 8;
+/// How many of them may be extents that give way.
+const ADMITTED_GIVING_WAY: usize = 2;
+/// A flow that is this fast may be limited by its core, and not by the link.
+const FAST_BYTES_PER_S: f64 = 400e6;
+/// An owner's request counts for as long as so many extents take to come.
+const OWNER_COUNTS_FOR_READS: u32 = 4;
 /// Each later turn counts as arriving this much later. Nothing is put off for ever that way.
 const DELAY_PER_TURN: Duration = Duration::from_millis(100);
 /// Turns wrap around here.
@@ -31,6 +41,8 @@ pub(super) struct Transfer {
     pub bytes: u64,
     /// The host's own writers don't use the link, and need no place on it.
     pub is_on_the_link: bool,
+    /// Whether it is so long, and its writer so near, that two such fill a slow link.
+    pub may_give_way: bool,
 }
 
 /// What one group has been let in with.
@@ -46,6 +58,8 @@ struct Queue {
     inside: BTreeMap<u64, Inside>,
     inside_bytes: u64,
     tickets: u64,
+    /// Whether the last extent that may give way had no cause to. None has come at first, and all places would fill at once.
+    is_unhindered: bool,
 }
 
 pub(super) struct Admission {
@@ -86,13 +100,15 @@ impl Admission {
         self.queue.lock().waiting.contains_key(&place).then(|| self.moved.notified())
     }
 
-    fn admit(&self, Queue { waiting, inside, inside_bytes, .. }: &mut Queue) {
+    fn admit(&self, Queue { waiting, inside, inside_bytes, is_unhindered, .. }: &mut Queue) {
         let before = waiting.len();
         waiting.retain(|_, transfer| {
             let own = inside.entry(transfer.group).or_default();
             let allowed_bytes = self.memory_bytes.saturating_sub(*inside_bytes - own.bytes) / 2;
             let fits = own.bytes == 0 || own.bytes + transfer.bytes <= allowed_bytes;
-            if !fits || transfer.is_on_the_link && own.on_the_link >= ADMITTED {
+            let places =
+                if transfer.may_give_way && !*is_unhindered { ADMITTED_GIVING_WAY } else { ADMITTED };
+            if !fits || transfer.is_on_the_link && own.on_the_link >= places {
                 return true;
             }
             own.on_the_link += usize::from(transfer.is_on_the_link);
@@ -103,6 +119,17 @@ impl Admission {
         inside.retain(|_, own| *own != Inside::default());
         if waiting.len() < before {
             self.moved.notify_waiters();
+        }
+    }
+}
+
+impl Ticket<'_> {
+    /// Notes that its bytes have come in this time, and how long ago an owner last asked for an extent.
+    pub fn note_read(&self, took: Duration, since_owner: Option<Duration>) {
+        if self.transfer.may_give_way {
+            let is_fast = self.transfer.bytes as f64 >= FAST_BYTES_PER_S * took.as_secs_f64();
+            let has_owners = since_owner.is_some_and(|since| since < OWNER_COUNTS_FOR_READS * took);
+            self.admission.queue.lock().is_unhindered = is_fast || !has_owners;
         }
     }
 }
@@ -127,7 +154,7 @@ mod tests {
     use super::*;
 
     fn transfer(group: u64, turn: u32) -> Transfer {
-        Transfer { group, turn, bytes: 10, is_on_the_link: true }
+        Transfer { group, turn, bytes: 10, is_on_the_link: true, may_give_way: false }
     }
 
     /// As many as are let in at once.
@@ -149,6 +176,20 @@ mod tests {
         assert!((&mut late).now_or_never().is_none());
         drop(early.now_or_never().unwrap());
         assert!(late.now_or_never().is_some());
+    }
+
+    #[test]
+    fn large_extents_give_way_at_first_and_while_owners_share_a_slow_link() {
+        let (admission, ms) = (Admission::new(u64::MAX), Duration::from_millis);
+        let large = Transfer { bytes: 32 << 20, may_give_way: true, ..transfer(1, 0) };
+        let reads =
+            [(500, None), (500, Some(100)), (20, Some(1)), (500, Some(1000)), (500, Some(9000)), (0, None)];
+        let places = reads.map(|(took, since_owner)| {
+            let inside = fill(&admission, large);
+            inside[0].note_read(ms(took), since_owner.map(ms));
+            inside.len()
+        });
+        assert_eq!(places, [2, ADMITTED, 2, ADMITTED, 2, ADMITTED]);
     }
 
     #[test]

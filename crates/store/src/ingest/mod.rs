@@ -19,7 +19,7 @@ use reshard_wire::{
     chain::{Link, State, check_seal},
     message::{Body, Change, Descent, StoreResponse},
 };
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::Instant};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use self::admission::{Admission, Transfer};
@@ -37,6 +37,8 @@ use crate::{
 
 /// How many files are written at a time. Their syncs share the file system's commits, and each takes a thread.
 const WRITES_AT_ONCE: usize = 64;
+/// Two shorter extents would leave the link idle for much of the time between them.
+const MIN_BYTES_TO_GIVE_WAY: u32 = 4 << 20;
 
 impl Offer {
     /// Whether it needs the disk, and another store's would do.
@@ -53,7 +55,13 @@ impl Offer {
     /// The sending of so many bytes for it.
     fn transfer(&self, len: u32, connection: &Connection) -> Transfer {
         let (group, turn) = (self.seal.id.publish.group, self.turn);
-        Transfer { group, turn, bytes: len.into(), is_on_the_link: !connection.is_local() }
+        Transfer {
+            group,
+            turn,
+            bytes: len.into(),
+            is_on_the_link: !connection.is_local(),
+            may_give_way: false,
+        }
     }
 }
 
@@ -195,12 +203,15 @@ impl Ingest {
     }
 
     async fn take_whole(&self, connection: &mut Connection, offer: &Offer) -> Result<Arrival, Failure> {
-        let transfer = offer.transfer(offer.seal.len, connection);
+        let may_give_way = offer.seal.len >= MIN_BYTES_TO_GIVE_WAY
+            && !connection.is_loopback()
+            && !connection.round_trip().is_long();
+        let transfer = Transfer { may_give_way, ..offer.transfer(offer.seal.len, connection) };
         let admitted = async {
             let permit = self.admission.enter(transfer).await;
             Ok((permit, self.cache.buffer_for(&offer.seal).await?))
         };
-        let (_permit, mut arrival) = self.for_writer(connection, offer, admitted).await?;
+        let (permit, mut arrival) = self.for_writer(connection, offer, admitted).await?;
         let takes_coded = self.chains.environment.may_code_on(connection);
         reply(connection, StoreResponse::Admitted { delta: false, takes_coded }, &[]).await?;
         match connection.recv::<Body>().await.map_err(Failure::Broken)? {
@@ -216,7 +227,9 @@ impl Ingest {
             arrival.tail =
                 self.chains.files.begin_tail(&Header::of_extent(&offer.seal), arrival.buffer.len()).ok();
         }
+        let began = Instant::now();
         let sums = read_chunks(connection, &mut arrival).await.map_err(Failure::Broken)?;
+        permit.note_read(began.elapsed(), self.chains.rebuilds.idle_for());
         Ok(check_arrival(&offer.seal, &sums).map(|()| arrival)?)
     }
 

@@ -63,7 +63,7 @@ struct Span<'a, S> {
 impl<S> Drop for Span<'_, S> {
     fn drop(&mut self) {
         let Self {
-            request: Request { transfer, tier, address, parcels: asked, .. },
+            request: Request { transfer, tier, address, parcels: asked, is_optional, .. },
             parcels,
             bytes,
             ending,
@@ -73,6 +73,7 @@ impl<S> Drop for Span<'_, S> {
             sequence = transfer.goal.publish.sequence,
             uncut = transfer.tally.is_none(),
             ?tier,
+            is_optional,
             address,
             extent = asked[0].1.index,
             asked = asked.len(),

@@ -12,6 +12,7 @@ use std::{
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use reshard_base::Result;
+use reshard_plan::MAX_PARCEL_BYTES;
 use reshard_session::Effort;
 use reshard_wire::{
     Located,
@@ -216,7 +217,9 @@ impl<S: Sink> Puller<S> {
             goal.leads_forward() && is_worth_sharing(layout),
         );
         let extents = (0..layout.extent_count()).map(|extent| self.sink.parcels_of(extent));
-        self.routes.deal_by_keeper(&self.transfer.weights, extents);
+        self.routes.set_extents(&self.transfer.weights, extents);
+        let bytes = self.transfer.weights.iter().copied().map(u64::from).sum();
+        self.scheduler.slack = self.routes.slack(layout, bytes);
         self.scheduler.set_ring(self.routes.ring());
         self.routes.me().inspect(|me| self.scheduler.set_own_address(me));
         Vec::from_iter(self.scheduler.missing()).into_iter().for_each(|parcel| self.route(parcel));
@@ -248,8 +251,11 @@ impl<S: Sink> Puller<S> {
         }
     }
 
-    fn locate_all(&mut self, extents: Vec<Located>) {
+    fn locate_all(&mut self, mut extents: Vec<Located>) {
         self.is_halted = false;
+        if matches!(self.transfer.reach, Reach::Peers(_)) && !self.transfer.takes_patches {
+            take_turns_among_stores(&mut extents);
+        }
         let sight = |extent: Arc<Located>| Sighted {
             is_news: self.locate(&extent),
             parcels: self.sink.parcels_of(extent.index),
@@ -278,7 +284,10 @@ impl<S: Sink> Puller<S> {
     }
 
     fn act(&mut self) {
-        let (now, mut windows) = (self.now(), self.routes.windows(self.located, self.stages.len()));
+        let now = self.now();
+        // Smaller parcels don't get wider windows, since what limits those isn't the link.
+        let parcels_per_s = self.link.meter.lock().best_rate(now) / MAX_PARCEL_BYTES as f64;
+        let mut windows = self.routes.windows(self.located, self.stages.len(), parcels_per_s);
         if let Reach::Stores(Some(window)) = self.transfer.reach {
             windows.tiers = [window; 4];
         }
@@ -378,4 +387,17 @@ impl<S: Sink> Puller<S> {
         self.scheduler.ended(self.now(), request, ending);
         *shared = self.scheduler.far_window;
     }
+}
+
+/// Puts each store's first extent before any store's second, so that hosts which keep this order use all stores at once.
+fn take_turns_among_stores(extents: &mut [Located]) {
+    let mut counts = BTreeMap::<String, u32>::new();
+    let turn = |extent: &Located| {
+        let count = counts
+            .entry(extent.sources.first().map(|it| it.address.clone()).unwrap_or_default())
+            .or_default();
+        std::mem::replace(count, *count + 1)
+    };
+    let turns = BTreeMap::from_iter(extents.iter().map(|extent| extent.index).zip(extents.iter().map(turn)));
+    extents.sort_by_key(|extent| turns[&extent.index]);
 }

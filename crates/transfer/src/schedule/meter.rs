@@ -38,6 +38,11 @@ impl Meter {
         self.bytes as f64 <= FULL_AT * self.best_at(now)
     }
 
+    /// The bytes a second that it has lately carried at best.
+    pub fn best_rate(&self, now: Time) -> f64 {
+        self.best_at(now) / SPAN.as_secs_f64()
+    }
+
     fn best_at(&self, now: Time) -> f64 {
         self.best.0 * 0.5f64.powf(now.saturating_sub(self.best.1).div_duration_f64(HALF_LIFE))
     }

@@ -98,7 +98,7 @@ fn most_peers_and_copies(hosts: u64, story: Story) -> (usize, f64) {
         let demand = interests[(host % demands) as usize].demand;
         let routes = Routes::new(roster, me, owners, demand, &weights, takes_patches);
         let mut routes = routes.with_keepers(keepers.clone(), place.clone(), true);
-        routes.deal_by_keeper(&weights, (0..RANKS).map(|extent| extent..extent + 1));
+        routes.set_extents(&weights, (0..RANKS).map(|extent| extent..extent + 1));
         let mut sources = BTreeSet::new();
         for (parcel, extent) in (0..).zip(&extents) {
             let (tier, source) = routes.of(parcel, extent).next().unwrap();

@@ -2,7 +2,7 @@
 //!
 //! A route is a hint. Any source can serve any asker or say that it can't, so a stale roster costs time and no byte.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use reshard_base::Hash;
 use reshard_plan::{Fleet, Layout, Ownership, Profile, Twins};
@@ -19,10 +19,19 @@ const STORE_WINDOW: usize = 16;
 const MIN_STORE_WINDOW: usize = 4;
 /// The most requests for packed bytes that are out to owners, and to relays.
 const HOST_WINDOW: usize = 20;
+/// They span so many extents, up to the second number, or those that wait for one extent would keep out all that have come.
+const OWNED_EXTENTS_ASKED_FOR: usize = 8;
+const MAX_HOST_WINDOW: usize = 64;
 /// The most requests for patches that are out to each tier. They are short, and spend most of their time waiting.
 const PATCH_WINDOW: usize = 48;
 /// The most requests that are out to one source.
 const SOURCE_WINDOW: usize = 8;
+/// A fast link has as many requests for packed bytes out as it carries in this time, up to so many times the usual.
+const WINDOW_LASTS: Duration = Duration::from_millis(25);
+const MAX_WIDENING: f64 = 4.0;
+/// A healthy host may be behind the others by this many extents that owners take whole, and by at most this share.
+const SLACK_EXTENTS: f64 = 8.0;
+const MAX_SLACK: f64 = 0.3;
 
 /// With more stores than this, each twin relays and owns one run of extents, which come from a few of them. With fewer, its
 /// share is spread over the model, so that no late writer's extents all wait for one link. See `journal/few-peers.md`.
@@ -111,6 +120,8 @@ pub struct Routes {
     joining_relays: Vec<[usize; 2]>,
     /// If most keepers are in other parts, the relays of the parcels that come from a keeper.
     keepers_relays: Vec<[usize; 2]>,
+    /// The most parcels of one extent that has an owner.
+    owned_parcels: usize,
     takes_patches: bool,
     /// Whether a delta is enough for this host, cut or uncut.
     has_base: bool,
@@ -163,8 +174,10 @@ impl Routes {
         Self { relays, joining_relays, ..routes }
     }
 
-    /// In a fleet of several parts, has one twin ask each keeper for the others. `extents` lists each one's parcels.
-    pub fn deal_by_keeper(&mut self, weights: &[u32], extents: impl Iterator<Item = Range<u32>>) {
+    /// Tells each extent's parcels. In a fleet of several parts, one twin then asks each keeper for the others.
+    pub fn set_extents(&mut self, weights: &[u32], extents: impl Iterator<Item = Range<u32>> + Clone) {
+        let owned = extents.clone().zip(&self.owners.0).filter(|(_, owners)| owners.is_some());
+        self.owned_parcels = owned.map(|(parcels, _)| parcels.len()).max().unwrap_or(0);
         if self.roster.parts > 1 {
             let mut lanes = vec![0; weights.len()];
             for (extent, parcels) in (0..).zip(extents) {
@@ -297,8 +310,16 @@ impl Routes {
             .chain(keepers)
     }
 
-    /// How many requests may be out while `located` of the transfer's `parcels` have known holders.
-    pub fn windows(&self, located: usize, parcels: usize) -> Windows {
+    /// The [`Scheduler::slack`](super::Scheduler::slack) of a transfer of so many bytes.
+    pub fn slack(&self, layout: &Layout, bytes: u64) -> f64 {
+        let owned = (0..).zip(&self.owners.0).filter(|(_, owners)| owners.is_some() && !self.takes_patches);
+        let longest = owned.map(|(extent, _)| layout.extent(extent).len).max().unwrap_or(0);
+        (SLACK_EXTENTS * longest as f64 / bytes.max(1) as f64).min(MAX_SLACK)
+    }
+
+    /// How many requests may be out while `located` of the transfer's `parcels` have known holders, on a link that has
+    /// carried so many of them in a second.
+    pub fn windows(&self, located: usize, parcels: usize, parcels_per_s: f64) -> Windows {
         if self.takes_patches {
             // All askers begin with the same holder, so that only that one decodes the delta.
             return Windows {
@@ -309,12 +330,16 @@ impl Routes {
         }
         // While only some parcels are located, only a few hosts have work. Every asker would fill its window from
         // those few, and be stuck in their queues when the rest come.
-        let opening =
-            |hosts: usize| (HOST_WINDOW * located).div_ceil(hosts.min(parcels).max(1)).min(HOST_WINDOW);
+        let window = (OWNED_EXTENTS_ASKED_FOR * self.owned_parcels).clamp(HOST_WINDOW, MAX_HOST_WINDOW);
+        let opening = |hosts: usize| (window * located).div_ceil(hosts.min(parcels).max(1)).min(window);
         let shared = |window: usize| (window / self.twins.len().max(1)).max(MIN_STORE_WINDOW);
         let cutters = shared(opening(self.roster.members.len()));
         let tiers = [shared(STORE_WINDOW), cutters, cutters, opening(self.twins.len())];
-        Windows { tiers, per_source: SOURCE_WINDOW, spreads_over_holders: true }
+        let widening = parcels_per_s * WINDOW_LASTS.as_secs_f64() / STORE_WINDOW as f64;
+        let widened = |window: usize| (window as f64 * widening.clamp(1.0, MAX_WIDENING)) as usize;
+        // A host's only twin relays half of its parcels.
+        let per_source = widened(SOURCE_WINDOW + window - HOST_WINDOW);
+        Windows { tiers: tiers.map(widened), per_source, spreads_over_holders: true }
     }
 }
 

@@ -147,6 +147,8 @@ pub struct Scheduler {
     /// What the host's last transfer has shown of the keepers.
     pub hindsight: Hindsight,
     pub(super) keeper_pace: KeeperPace,
+    /// The share of the transfer by which a healthy host may be behind the others, since owners take extents whole.
+    pub slack: f64,
     /// Whether this host wants every parcel, or only those that others wait for.
     pub(super) is_eager: bool,
     /// This host as an owner and as a keeper.
@@ -175,6 +177,7 @@ impl Scheduler {
             far_pace: Usual::default(),
             hindsight: Hindsight::default(),
             keeper_pace: KeeperPace::default(),
+            slack: 0.0,
             is_eager: false,
             own: Vec::new(),
             source_ids: Default::default(),

@@ -174,7 +174,12 @@ impl Scheduler {
         if is_last && silence > last_margin + elapsed.mul_f64(SHARE_IN_A_LAST_MARGIN) {
             return Some(last_margin);
         }
-        (silence > margin || is_far_behind && circumstances.has_room).then_some(margin)
+        // Its next extent may be on its way from the very store that would be asked in its place.
+        let may_await_a_store = source.tier != Tier::Store
+            && !is_last
+            && (usual_share - source.share_delivered()).max(0.0) < self.slack;
+        (!may_await_a_store && (silence > margin || is_far_behind && circumstances.has_room))
+            .then_some(margin)
     }
 
     /// Another source that would deliver the parcel clearly sooner than `laggard` would finish.

@@ -59,7 +59,7 @@ impl Host {
         scheduler.set_eager(true);
         Self {
             scheduler,
-            windows: routes.windows(parcels, parcels),
+            windows: routes.windows(parcels, parcels, 0.0),
             has_room: true,
             takes_patches: false,
             are_stores_busy: true,
@@ -285,6 +285,24 @@ fn a_twin_that_trickles_is_left_though_it_is_never_silent() {
 }
 
 #[test]
+fn a_host_that_may_be_waiting_for_an_extent_is_left_only_once_it_is_behind_by_more() {
+    let run = |slack, ready_at: u64| {
+        let mut host = Host::new(2048, 2);
+        host.scheduler.slack = slack;
+        host.run(|source, start| 50 + if source == "h1" { ready_at.saturating_sub(start) } else { 0 })
+    };
+    assert_eq!([0.0, 0.4].map(|slack| run(slack, 2000).cancels > 0), [true, false]);
+    assert!(run(0.4, 100_000).ms < 15_000);
+}
+
+#[test]
+fn windows_follow_a_fast_link() {
+    let for_stores =
+        |gbit: f64| routes(512, 1, &[]).windows(512, 512, gbit * 30.0).tiers[Tier::Store as usize];
+    assert_eq!([1.0, 20.0, 50.0, 400.0].map(for_stores), [16, 16, 37, 64]);
+}
+
+#[test]
 fn stores_help_a_twin_that_is_a_little_slower_only_while_they_are_idle() {
     let run = |are_stores_busy| {
         Host { are_stores_busy, ..Host::new(1024, 2) }.run(|source, _| if source == "h1" { 54 } else { 50 })
@@ -338,7 +356,7 @@ fn a_host_whose_link_is_full_leaves_no_source_that_delivers() {
 #[test]
 fn a_host_that_never_delivers_is_left_though_nothing_compares_with_it() {
     let mut host = Host::new(0, 1);
-    host.windows = routes(1, 1, &[]).windows(1, 1);
+    host.windows = routes(1, 1, &[]).windows(1, 1, 0.0);
     host.scheduler.set_own_address("h0");
     host.scheduler.route(ms(0), 0, WEIGHT.into(), [(Tier::Owner, "h0"), (Tier::Store, "s0")].into_iter());
     let outcome = host.run(|source, _| if source == "h0" { 1_000_000 } else { 50 });

@@ -49,7 +49,7 @@ fn pull_with(
         scheduler.route(Time::ZERO, parcel, weight, route(parcel).into_iter().map(|name| (tier(name), name)));
     }
     scheduler.set_eager(true);
-    let windows = Routes::direct(false).windows(1, 1);
+    let windows = Routes::direct(false).windows(1, 1, 0.0);
     let circumstances = Circumstances { windows, has_room: true, is_all_located: true, takes_patches: false };
     let (mut out, mut outcome) = (BTreeMap::<_, (u64, Vec<u32>, String)>::new(), Outcome::default());
     loop {
@@ -138,7 +138,7 @@ fn a_quiet_store_is_left_once_and_asked_again_if_its_rival_lacks_the_parcel() {
     far_stores(0).into_iter().for_each(|store| scheduler.set_far(store));
     scheduler.route(Time::ZERO, 0, MIB, far_stores(0).into_iter().map(|store| (Tier::Store, store)));
     scheduler.set_eager(true);
-    let windows = Routes::direct(false).windows(1, 1);
+    let windows = Routes::direct(false).windows(1, 1, 0.0);
     let circumstances = Circumstances { windows, has_room: true, is_all_located: true, takes_patches: false };
     let turns = [
         (0, "far0", Some("far1"), Ending::Quiet),
@@ -187,7 +187,7 @@ fn the_last_keeper_is_left_also_after_a_new_table_has_taken_its_extent() {
     };
     scheduler.set_far("far0");
     scheduler.set_eager(true);
-    let windows = Routes::direct(false).windows(1, 1);
+    let windows = Routes::direct(false).windows(1, 1, 0.0);
     let circumstances = Circumstances { windows, has_room: true, is_all_located: true, takes_patches: true };
     let ask = |request, address: &str| {
         let (tier, address) = (Tier::Keeper, address.into());
