@@ -77,6 +77,11 @@ pub fn pays_for_itself() -> bool {
     }
 }
 
+/// Whether this processor has vector instructions for the code. Without them it is a tenth as fast.
+pub fn is_quick() -> bool {
+    !matches!(Level::default(), Level::Portable(_))
+}
+
 /// Whether any of a few samples of these bytes would shrink. It takes some microseconds.
 pub fn is_worth_coding(plain: &[u8]) -> bool {
     let blocks = plain.chunks(BLOCK_BYTES);

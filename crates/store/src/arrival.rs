@@ -7,7 +7,7 @@ use reshard_plan::{CHUNK_BYTES, Checksums, Delta};
 use reshard_wire::{Durability, Seal, chain::Link, message::Witness};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use crate::parity::Tail;
+use crate::{coded::may_be_coded, parity::Tail};
 
 /// An extent that a writer offers.
 pub struct Offer {
@@ -35,6 +35,8 @@ pub(super) async fn read_chunks(connection: &mut Connection, arrival: &mut Arriv
     let mut sums = Vec::new();
     for chunk in arrival.buffer.chunks_mut(CHUNK_BYTES) {
         connection.read_payload(chunk).await?;
+        // A coded file has another tail.
+        arrival.tail.take_if(|_| sums.is_empty() && may_be_coded(chunk));
         if let Some(tail) = &mut arrival.tail {
             tail.add(sums.len() * CHUNK_BYTES, chunk);
         }

@@ -40,7 +40,7 @@ impl Audit {
             let Found::Named { seal, link, file, flaw: None } = &found else { continue };
             let is_right = match link {
                 Some(link) => file.read_scraps(link).is_ok_and(|scraps| checksum(&scraps.bytes) == link.sum),
-                None => file.read_mending(seal, 0, &mut vec![0; seal.len as usize]).is_ok(),
+                None => file.read_mending(seal, file.form(), 0, &mut vec![0; seal.len as usize]).is_ok(),
             };
             if is_right {
                 audit.sound_files.push(seal.id);

@@ -23,7 +23,7 @@ use tokio::time::Instant;
 
 use super::{
     fault::Fault,
-    file::{ExtentFile, Files, Wanted},
+    file::{ExtentFile, Files, Form, Wanted},
     header::{DeltaFrame, Header},
     index::Index,
     parity::Tail,
@@ -158,11 +158,8 @@ impl ExtentCopy {
                 files.write(&Header::of_delta(link), body, credit_bytes).inspect(ExtentFile::never_reuse)?
             }
             (None, Some(whole), _) => {
-                let (header, tail) = (Header::of_extent(&self.seal), self.tail.lock().take());
-                match tail {
-                    Some(tail) => files.write_with(&header, &whole, &tail, credit_bytes)?,
-                    None => files.write(&header, &whole, credit_bytes)?,
-                }
+                let tail = self.tail.lock().take();
+                files.write_whole(&self.seal, &whole, tail, |_| Ok(credit_bytes))?
             }
             _ => return Err(reshard_base::Error::unavailable(format!("{} has left memory", self.seal.id))),
         };
@@ -224,7 +221,7 @@ impl ExtentCopy {
         }
         match self.with_file(index, |file| file.read(&self.seal, first_chunk, bytes)) {
             Err(Fault::Damaged(_)) => {
-                self.with_file(index, |file| file.read_mending(&self.seal, first_chunk, bytes))
+                self.with_file(index, |file| file.read_mending(&self.seal, file.form(), first_chunk, bytes))
             }
             read => read,
         }
@@ -312,27 +309,40 @@ pub(super) struct Nameless {
     pub claim: Option<Seal>,
     /// Whether the disk gave an error for its header, and so may give the header next time.
     pub is_unread: bool,
-    outlines: Mutex<Option<Vec<Outline>>>,
+    /// What its marks say, and its outlines.
+    survey: Mutex<Option<(Form, Vec<Outline>)>>,
 }
 
 impl Nameless {
     pub fn new(file: ExtentFile, claim: Option<Seal>, is_unread: bool) -> Arc<Self> {
         file.never_reuse();
-        Arc::new(Self { file, claim, is_unread, outlines: Mutex::default() })
+        Arc::new(Self { file, claim, is_unread, survey: Mutex::default() })
     }
 
     /// Has the file read again if the disk gave an error for some of it, since that may have passed.
     pub fn forget_errors(&self) {
-        self.outlines.lock().take_if(|outlines| outlines.iter().any(|outline| outline.sums.contains(&None)));
+        self.survey
+            .lock()
+            .take_if(|(_, outlines)| outlines.iter().any(|outline| outline.sums.contains(&None)));
     }
 
     /// Reads the whole file the first time.
     pub fn outlines(&self) -> Result<Vec<Outline>> {
+        Ok(self.survey()?.1)
+    }
+
+    /// The forms in which it may hold this extent, the likeliest first.
+    pub fn forms_for(&self, seal: &Seal) -> Result<impl Iterator<Item = Form> + use<>> {
+        Ok(self.file.forms_for(seal, self.survey()?.0))
+    }
+
+    fn survey(&self) -> Result<(Form, Vec<Outline>)> {
         // The lock isn't held while the file is read, since a disk that hangs would keep every asker's thread.
-        if let Some(outlines) = self.outlines.lock().clone() {
-            return Ok(outlines);
+        if let Some(survey) = self.survey.lock().clone() {
+            return Ok(survey);
         }
-        let outlines = self.file.outlines()?;
-        Ok(self.outlines.lock().insert(outlines).clone())
+        let marked = self.file.mark()?;
+        let outlines = self.file.outlines(marked)?;
+        Ok(self.survey.lock().insert((marked, outlines)).clone())
     }
 }

@@ -8,6 +8,8 @@ mod found;
 mod headroom;
 mod probe;
 mod reading;
+mod remains;
+mod whole;
 
 use std::{
     collections::BTreeSet,
@@ -24,6 +26,7 @@ pub(super) use found::Found;
 use headroom::{Headroom, RoomForBase};
 use parking_lot::{Condvar, Mutex};
 pub(super) use reading::{Wanted, chunk_len};
+pub(super) use remains::Form;
 use reshard_base::{Context, Error, Result};
 use reshard_memory::{Budget, Buffer, Memory, Pool};
 use reshard_plan::CHUNK_BYTES;
@@ -55,6 +58,8 @@ struct Slot {
     len: usize,
     /// Only files of an earlier release, and those that can't be named, are taken to have none.
     has_tail: bool,
+    /// Present if its body is coded.
+    coded: Form,
     /// When it was made, or last freed.
     since: Instant,
     /// Present if it holds a delta.
@@ -80,6 +85,9 @@ pub(super) struct Files {
     /// Buffers to read through. The allocator would keep one for every thread that has ever read.
     chunks: Arc<Pool>,
     tails: Arc<Pool>,
+    /// For the bodies of coded files.
+    rooms: Arc<Pool>,
+    coding_turns: whole::Turns,
     /// For the deltas of the chains that are being rebuilt.
     pub deltas: Arc<Pool>,
     /// Bytes that don't fit the budget: they were on the disk at the start, or they replace a damaged file.
@@ -128,7 +136,7 @@ impl Files {
         budget: Arc<Budget>,
     ) -> Result<(Arc<Self>, Vec<Found>)> {
         let buffers = Budget::new("the buffers for files", u64::MAX);
-        let [chunks, tails, deltas] = [(); 3].map(|()| Pool::new(buffers.clone(), false));
+        let [chunks, tails, rooms, deltas] = [(); 4].map(|()| Pool::new(buffers.clone(), false));
         let health = Arc::<Health>::default();
         let disk = Timed { health: health.clone(), inner: disk };
         let files = Arc::new(Self {
@@ -144,6 +152,8 @@ impl Files {
             undeleted: Mutex::default(),
             chunks,
             tails,
+            rooms,
+            coding_turns: Default::default(),
             deltas,
             overdraft: Mutex::default(),
             promised: Mutex::default(),
@@ -189,7 +199,7 @@ impl Files {
 
     /// Frees the memory that writing and checking files has needed.
     pub fn trim_buffers(&self) {
-        [&self.chunks, &self.tails].into_iter().for_each(|pool| pool.keep_spares(|_| false));
+        [&self.chunks, &self.tails, &self.rooms].into_iter().for_each(|pool| pool.keep_spares(|_| false));
     }
 
     pub fn used(&self) -> u64 {
@@ -248,16 +258,17 @@ impl Files {
     }
 
     /// [`Self::write`] for a body whose tail has been made.
-    pub fn write_with(
+    fn write_with(
         self: &Arc<Self>,
         header: &Header,
         bytes: &[u8],
         tail: &Tail,
         credit_bytes: u64,
     ) -> Result<ExtentFile> {
-        let room_for_base = match header.label() {
-            Ok(Label::Delta(link)) => Some(self.headroom.keep_for(link.seal.len)),
-            _ => None,
+        let (room_for_base, coded) = match header.label() {
+            Ok(Label::Delta(link)) => (Some(self.headroom.keep_for(link.seal.len)), None),
+            Ok(Label::Coded(_, coded)) => (None, Some(coded)),
+            _ => (None, None),
         };
         // A spare that was used again would make an overdraft last, or keep the headroom.
         if !self.has_budget_for(self.used() + self.headroom.bytes()) {
@@ -276,7 +287,7 @@ impl Files {
                 self.fill(slot, true, parts)?
             }
         };
-        let file = self.hold(Slot { _room_for_base: room_for_base, ..slot });
+        let file = self.hold(Slot { _room_for_base: room_for_base, coded, ..slot });
         *file.attributes.lock() = Some(attributes);
         Ok(file)
     }
@@ -413,7 +424,7 @@ impl Files {
 
 impl Slot {
     fn new(path: PathBuf, len: usize, has_tail: bool) -> Self {
-        Self { path, len, has_tail, since: Instant::now(), _room_for_base: None }
+        Self { path, len, has_tail, coded: None, since: Instant::now(), _room_for_base: None }
     }
 
     fn shape(&self) -> Option<Shape> {
@@ -437,6 +448,11 @@ impl ExtentFile {
 
     pub fn path(&self) -> &Path {
         &self.slot().path
+    }
+
+    /// The length of its body, which a spare must have to take its place.
+    pub fn body_len(&self) -> usize {
+        self.slot().len
     }
 
     /// What it takes of the budget.

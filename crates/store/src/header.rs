@@ -7,7 +7,8 @@
 //! | 16..4096 | The extent's [`SealRecord`] or the delta's [`LinkRecord`], the optional linear sum, then zeros |
 //! | 4096.. | The extent, or the delta in its [`DeltaFrame`] |
 //!
-//! In format 2 a tail follows: see [`super::parity`].
+//! In format 2 a tail follows: see [`super::parity`]. Format 3 is the same for an extent that is [coded](super::coded), and has
+//! the stride after the sum.
 
 use std::ops::Range;
 
@@ -18,6 +19,8 @@ use reshard_wire::{
     chain::{Link, LinkRecord},
 };
 
+use crate::coded::Coded;
+
 pub(super) const HEADER_BYTES: usize = 4096;
 const EXTENT_MAGIC: &[u8; 7] = b"RSHDEXT";
 const DELTA_MAGIC: &[u8; 7] = b"RSHDDLT";
@@ -25,6 +28,8 @@ const DELTA_MAGIC: &[u8; 7] = b"RSHDDLT";
 const SPARE_MAGIC: &[u8; 7] = b"RSHDSPR";
 const WHAT: &str = "an extent's header";
 const FORMAT: u8 = 2;
+/// The latest, which only the files of coded extents have.
+const FORMAT_CODED: u8 = 3;
 /// Its files have no tail, and are otherwise the same.
 const FORMAT_WITHOUT_TAIL: u8 = 1;
 /// All of a header after this many bytes is zeros. The longest link has 410, and a sum takes 10 more.
@@ -42,6 +47,7 @@ pub(super) struct Header(pub [u8; HEADER_BYTES]);
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Label {
     Extent(Seal),
+    Coded(Seal, Coded),
     Delta(Link),
     Spare,
     /// The header is torn or damaged. What stands in the seal's place is right only if it has a committed digest.
@@ -50,19 +56,27 @@ pub(super) enum Label {
 
 impl Header {
     pub fn of_extent(seal: &Seal) -> Self {
-        Self::new(EXTENT_MAGIC, &[seal.record(), encode(&seal.linear_sum)].concat())
+        Self::new(EXTENT_MAGIC, FORMAT, &[seal.record(), encode(&seal.linear_sum)].concat())
+    }
+
+    pub fn of_coded(seal: &Seal, coded: Coded) -> Self {
+        Self::new(
+            EXTENT_MAGIC,
+            FORMAT_CODED,
+            &[seal.record(), encode(&(seal.linear_sum, coded.stride))].concat(),
+        )
     }
 
     pub fn of_delta(link: &Link) -> Self {
-        Self::new(DELTA_MAGIC, &[link.record(), encode(&link.seal.linear_sum)].concat())
+        Self::new(DELTA_MAGIC, FORMAT, &[link.record(), encode(&link.seal.linear_sum)].concat())
     }
 
     pub fn of_spare() -> Self {
-        Self::new(SPARE_MAGIC, &[])
+        Self::new(SPARE_MAGIC, FORMAT, &[])
     }
 
-    fn new(magic: &[u8], body: &[u8]) -> Self {
-        let (mut header, fields) = ([0; HEADER_BYTES], [magic, &[FORMAT], body].concat());
+    fn new(magic: &[u8], format: u8, body: &[u8]) -> Self {
+        let (mut header, fields) = ([0; HEADER_BYTES], [magic, &[format], body].concat());
         header[8..][..fields.len()].copy_from_slice(&fields);
         let sum = checksum(&header[8..]);
         header[..8].copy_from_slice(&sum.to_le_bytes());
@@ -100,9 +114,15 @@ impl Header {
                 let (record, linear_sum): (SealRecord, _) = decode(fields, WHAT)?;
                 Ok(Label::Extent(Seal { linear_sum, ..record.into() }))
             }
-            (_, format) => {
-                Err(Error::invalid(format!("it has format {format}, and this release reads up to {FORMAT}")))
+            (magic, FORMAT_CODED) if magic == EXTENT_MAGIC => {
+                let (record, linear_sum, stride): (SealRecord, _, _) = decode(fields, WHAT)?;
+                let seal = Seal { linear_sum, ..record.into() };
+                Ok(Coded::new(seal.len, stride)
+                    .map_or(Label::Damaged(None), |coded| Label::Coded(seal, coded)))
             }
+            (_, format) => Err(Error::invalid(format!(
+                "it has format {format}, and this release reads up to {FORMAT_CODED}"
+            ))),
         }
     }
 }
@@ -220,9 +240,9 @@ mod tests {
     #[test]
     fn a_later_format_is_refused() {
         let mut header = header();
-        header.0[15] = FORMAT + 1;
+        header.0[15] = FORMAT_CODED + 1;
         let sum = checksum(&header.0[8..]);
         header.0[..8].copy_from_slice(&sum.to_le_bytes());
-        assert!(header.label().unwrap_err().message.contains("format 3"));
+        assert!(header.label().unwrap_err().message.contains("format 4"));
     }
 }

@@ -14,6 +14,9 @@ mod chain;
 #[cfg(test)]
 mod chain_tests;
 mod chains;
+mod coded;
+#[cfg(all(test, target_arch = "x86_64"))]
+mod coded_tests;
 mod compactor;
 mod copy;
 mod direct;

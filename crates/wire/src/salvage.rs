@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
-use reshard_base::{Hash, checksum};
+use reshard_base::Hash;
 use reshard_plan::CHUNK_BYTES;
 use serde::{Deserialize, Serialize};
 
@@ -136,7 +136,7 @@ pub fn recover_seal(id: ExtentId, digest: Hash, files: &[Outline]) -> Option<Sea
 pub struct Scraps {
     /// The ranges that may be wrong, in order. All else has passed its block's checksum.
     pub doubtful: Vec<Range<u32>>,
-    /// As many bytes as the delta or the chunk has.
+    /// The delta, or the chunk as it is stored, with zeros up to the most that it could take.
     pub bytes: Vec<u8>,
 }
 
@@ -146,8 +146,9 @@ impl Scraps {
         self.doubtful.get(next).is_some_and(|range| range.start as usize <= at)
     }
 
-    /// Takes from `other` what only that has right, and tries both files where neither is sure.
-    fn join(&self, other: &Self, sum: u64) -> Option<Vec<u8>> {
+    /// Takes from `other` what only that has right, and tries both files where neither is sure, until the result
+    /// `is_right`.
+    pub fn join(&self, other: &Self, mut is_right: impl FnMut(&[u8]) -> bool) -> Option<Vec<u8>> {
         let (mut delta, mut open) = (self.bytes.clone(), Vec::<Range<usize>>::new());
         for (at, (byte, theirs)) in delta.iter_mut().zip(&other.bytes).enumerate() {
             match open.last_mut() {
@@ -157,7 +158,7 @@ impl Scraps {
                 _ => open.push(at..at + 1),
             }
         }
-        if let Some(found) = try_mixtures(delta.clone(), &other.bytes, &open, sum) {
+        if let Some(found) = try_mixtures(delta.clone(), &other.bytes, &open, &mut is_right) {
             return Some(found);
         }
         // Blocks that were zeroed or cut off make many places, since right bytes are often zero too. So zeros are
@@ -169,19 +170,24 @@ impl Scraps {
             is_ours_blank.then(|| ours.copy_from_slice(theirs));
             !is_ours_blank && !is_blank(theirs)
         });
-        try_mixtures(delta.clone(), &other.bytes, &open, sum).or_else(|| {
+        try_mixtures(delta.clone(), &other.bytes, &open, &mut is_right).or_else(|| {
             open.into_iter().flatten().for_each(|at| delta[at] |= other.bytes[at]);
-            (checksum(&delta) == sum).then_some(delta)
+            is_right(&delta).then_some(delta)
         })
     }
 }
 
-/// Takes each of these places from either file, until the bytes have this checksum.
-fn try_mixtures(mut bytes: Vec<u8>, other: &[u8], open: &[Range<usize>], sum: u64) -> Option<Vec<u8>> {
+/// Takes each of these places from either file, until the result `is_right`.
+fn try_mixtures(
+    mut bytes: Vec<u8>,
+    other: &[u8],
+    open: &[Range<usize>],
+    mut is_right: impl FnMut(&[u8]) -> bool,
+) -> Option<Vec<u8>> {
     let mut spare = (open.len() <= MAX_OPEN_PLACES).then(|| other.to_vec())?;
     // In the order of a Gray code, each mixture differs from the one before in one place.
     for mixture in 1..=1usize << open.len() {
-        if checksum(&bytes) == sum {
+        if is_right(&bytes) {
             return Some(bytes);
         }
         let place = open.get(mixture.trailing_zeros() as usize)?;
@@ -190,11 +196,11 @@ fn try_mixtures(mut bytes: Vec<u8>, other: &[u8], open: &[Range<usize>], sum: u6
     None
 }
 
-/// Finds the bytes with this checksum, if they are spread over two files. Pairs of `tried` files aren't tried again.
-pub fn join_scraps(sum: u64, tried: &[Scraps], files: &[Scraps]) -> Option<Vec<u8>> {
-    files.iter().enumerate().find_map(|(place, second)| {
-        tried.iter().chain(&files[..place]).find_map(|first| first.join(second, sum))
-    })
+/// Each two files of which one is new. Pairs of `tried` files aren't tried again.
+pub fn pairs<'a>(tried: &'a [Scraps], files: &'a [Scraps]) -> impl Iterator<Item = [&'a Scraps; 2]> {
+    let with_earlier =
+        move |(place, second)| tried.iter().chain(&files[..place]).map(move |first| [first, second]);
+    files.iter().enumerate().flat_map(with_earlier)
 }
 
 #[cfg(test)]
@@ -227,7 +233,7 @@ mod tests {
             (file(&[5, 900], &all), file(&[900], &all), false),
         ] {
             for files in [[first.clone(), second.clone()], [second, first]] {
-                assert_eq!(join_scraps(checksum(&delta), &[], &files).as_ref(), survives.then_some(&delta));
+                assert_eq!(files[0].join(&files[1], |it| it == delta).as_ref(), survives.then_some(&delta));
             }
         }
     }
@@ -244,7 +250,7 @@ mod tests {
         let zeroed = file(&[(0..4000, 0)]);
         for other in [file(&[(4000..8000, 0)]), file(&[(5000..6000, 9)])] {
             for files in [[zeroed.clone(), other.clone()], [other, zeroed.clone()]] {
-                assert_eq!(join_scraps(checksum(&right), &[], &files).as_ref(), Some(&right));
+                assert_eq!(files[0].join(&files[1], |it| it == right).as_ref(), Some(&right));
             }
         }
     }

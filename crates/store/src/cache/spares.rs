@@ -121,7 +121,7 @@ impl Cache {
             let is_recent = publish.sequence.saturating_add(1) >= newest[&publish.group];
             if is_recent && (publish.sequence > 0 || speculative_bytes <= SPECULATIVE_BYTES) {
                 (cached < PUBLISHES_CACHED).then(|| buffers.add(len));
-                last.file.get().inspect(|_| files.add(len));
+                last.file.get().inspect(|file| files.add(file.body_len()));
             }
         }
         (buffers, files)

@@ -43,10 +43,17 @@ impl Chains {
         let _probe = self.probe_after_errors();
         let whole = self.index.lock().candidates(State::of(seal)).find(|copy| copy.link.is_none()).cloned();
         match (whole, skip) {
-            (Some(whole), 0) => whole.with_file(&self.index, |file| file.read_chunk_scraps(seal, chunk)),
+            (Some(whole), 0) => {
+                whole.with_file(&self.index, |file| file.read_chunk_scraps(seal, file.form(), chunk))
+            }
             (Some(_), _) => Err(self.absent(seal.id)),
             (None, _) => {
-                self.likely_nameless(seal, seal.len as usize, skip)?.file.read_chunk_scraps(seal, chunk)
+                let mut views = Vec::new();
+                for nameless in self.likely_nameless(seal, seal.len as usize)? {
+                    views.extend(nameless.forms_for(seal)?.map(|form| (nameless.clone(), form)));
+                }
+                let (nameless, form) = views.get(skip as usize).ok_or_else(|| self.absent(seal.id))?;
+                nameless.file.read_chunk_scraps(seal, *form, chunk)
             }
         }
     }
@@ -55,18 +62,16 @@ impl Chains {
         let _probe = self.probe_after_errors();
         let copies = self.copies_of_delta(link);
         if copies.is_empty() {
-            return self
-                .likely_nameless(&link.seal, DeltaFrame::of(link).len(), skip)?
-                .file
-                .read_scraps(link);
+            let files = self.likely_nameless(&link.seal, DeltaFrame::of(link).len())?;
+            return files.get(skip as usize).ok_or_else(|| self.absent(link.seal.id))?.file.read_scraps(link);
         }
         let copy = copies.get(skip as usize).ok_or_else(|| self.absent(link.seal.id))?;
         copy.with_file(&self.index, |file| file.read_scraps(copy.link.as_ref().expect("the copy is a delta")))
     }
 
-    /// A file without a header, after `skip` likelier ones. First come those that claim the seal, then those with most of
+    /// The files without a header, the likeliest first. First come those that claim the seal, then those with most of
     /// its chunks, and then those with a body of this length. None is ruled out, since the right one may be cut short.
-    fn likely_nameless(&self, seal: &Seal, body_len: usize, skip: u32) -> Result<Arc<Nameless>, Fault> {
+    fn likely_nameless(&self, seal: &Seal, body_len: usize) -> Result<Vec<Arc<Nameless>>> {
         let likeness = |outline: &Outline| {
             let chunks =
                 outline.sums.iter().zip(&seal.sums).filter(|(own, sum)| **own == Some(**sum)).count();
@@ -78,7 +83,7 @@ impl Chains {
             ranked.push((rank, file));
         }
         ranked.sort_by_key(|(rank, _)| Reverse(*rank));
-        ranked.into_iter().nth(skip as usize).map(|(_, file)| file).ok_or_else(|| self.absent(seal.id))
+        Ok(ranked.into_iter().map(|(_, file)| file).collect())
     }
 
     pub(crate) fn remains(&self, id: ExtentId, digest: Hash) -> Result<Remains> {
@@ -122,8 +127,10 @@ impl Chains {
             // A file with bytes added to its end has a wrong checksum for a last chunk that is right.
             let may_have_it =
                 nameless.outlines()?.iter().any(may_match) || nameless.claim.as_ref() == Some(seal);
-            if may_have_it && was_found(nameless.file.read_mending(seal, chunk, &mut bytes))? {
-                return Ok(bytes);
+            for form in nameless.forms_for(seal)?.filter(|form| may_have_it || form.is_some()) {
+                if was_found(nameless.file.read_mending(seal, form, chunk, &mut bytes))? {
+                    return Ok(bytes);
+                }
             }
         }
         Err(Fault::Absent(format!("store {} has no good chunk {chunk} of {}", self.id, seal.id)))

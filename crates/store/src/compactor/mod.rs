@@ -26,7 +26,6 @@ use crate::{
     copy::ExtentCopy,
     fault::Fault,
     file::Wanted,
-    header::Header,
     index::Index,
     parity::file_bytes,
     share::Share,
@@ -122,7 +121,7 @@ impl Compactor {
 
     /// Keeps a base that a pass has rebuilt. The chain is sound without it, so a failure only leaves the fold for later.
     pub fn keep_rebuilt(&self, NewBase { of, bytes }: NewBase) {
-        let written = self.write_and_read_back(&of.seal, &bytes[..of.seal.len as usize], 0);
+        let written = self.write_and_read_back(&of.seal, &bytes[..of.seal.len as usize], |_| Ok(0));
         if let Err(Fault::Failed(error)) = written.and_then(|base| self.keep_base(base)) {
             tracing::warn!(%error, "can't compact the chain of {}, and will try again", of.seal.id);
         }
@@ -238,7 +237,7 @@ impl Compactor {
         if now.is_none_or(|now| now.deltas.is_empty()) {
             return Ok(());
         }
-        let base = self.write_base(&chain, self.credit_for_base(&chain, freed_bytes)?)?;
+        let base = self.write_base(&chain, freed_bytes)?;
         // A base that may overdraw must not be paid for with a file that another write takes over as a spare.
         if self.chains.files.overdraft_bytes() > 0 {
             chain.base.file.get().inspect(|file| file.never_reuse());
@@ -251,8 +250,7 @@ impl Compactor {
     ///
     /// A store has none if its `--disk` was lowered, or an earlier release filled it. It could never free anything again
     /// then, so the base may overdraw the budget. Any other store waits for the readers of its freed files.
-    fn credit_for_base(&self, chain: &Chain, freed_bytes: u64) -> Result<u64> {
-        let base_bytes = file_bytes(chain.head().seal.len as usize);
+    fn credit_for_base(&self, base_bytes: u64, freed_bytes: u64) -> Result<u64> {
         if freed_bytes < base_bytes {
             return Ok(0);
         }
@@ -276,13 +274,13 @@ impl Compactor {
         Ok(())
     }
 
-    /// Rebuilds a chain's head as a whole file.
-    fn write_base(&self, chain: &Chain, credit_bytes: u64) -> Result<Arc<ExtentCopy>, Fault> {
+    /// Rebuilds a chain's head as a whole file. Only its bytes tell how long that is, and so what credit it gets.
+    fn write_base(&self, chain: &Chain, freed_bytes: u64) -> Result<Arc<ExtentCopy>, Fault> {
         let seal = &chain.head().seal;
         let mut buffer = self.cache.reading.extent_buffer(seal)?;
         let bytes = &mut buffer[..seal.len as usize];
         chain.read(&self.chains.index, Wanted::Once, |rebuilder| rebuilder.fill(0, bytes))?;
-        self.write_and_read_back(seal, bytes, credit_bytes)
+        self.write_and_read_back(seal, bytes, |base_bytes| self.credit_for_base(base_bytes, freed_bytes))
     }
 
     /// The old files go on a new base's word, so it counts only once the disk has given it back.
@@ -290,9 +288,9 @@ impl Compactor {
         &self,
         seal: &Seal,
         bytes: &[u8],
-        credit_bytes: u64,
+        credit: impl FnOnce(u64) -> Result<u64>,
     ) -> Result<Arc<ExtentCopy>, Fault> {
-        let file = self.chains.files.write(&Header::of_extent(seal), bytes, credit_bytes)?;
+        let file = self.chains.files.write_whole(seal, bytes, None, credit)?;
         if let Err(fault) = file.verify(seal) {
             file.never_reuse();
             file.free();

@@ -14,6 +14,7 @@ use super::{
     reading::{read_header, unreadable},
 };
 use crate::{
+    coded::Coded,
     disk::Disk,
     fault::Fault,
     header::{DeltaFrame, HEADER_BYTES, HEADER_START_BYTES, Header, Label, read_link},
@@ -118,9 +119,10 @@ impl Files {
             let second = self.second_header(&path, file_len).or_else(|| self.link_in_body(&path, file_len));
             (label, has_tail) = second.unwrap_or((label, false));
         }
-        let (seal, link) = match label {
-            Label::Extent(seal) => (seal, None),
-            Label::Delta(link) => (link.seal.clone(), Some(link)),
+        let (seal, link, coded) = match label {
+            Label::Extent(seal) => (seal, None, None),
+            Label::Coded(seal, coded) => (seal, None, Some(coded)),
+            Label::Delta(link) => (link.seal.clone(), Some(link), None),
             Label::Damaged(claim) => {
                 let file = self.account_for(Slot::new(path, file_len.saturating_sub(HEADER_BYTES), false));
                 return Ok(Some(Found::Nameless { claim, file, why: flaw.unwrap_or_default(), is_unread }));
@@ -130,9 +132,10 @@ impl Files {
                 return Ok(None);
             }
         };
-        let body_len = link.as_ref().map_or(seal.len as usize, |link| DeltaFrame::of(link).len());
+        let whole_len = coded.map_or(seal.len as usize, Coded::body_len);
+        let body_len = link.as_ref().map_or(whole_len, |link| DeltaFrame::of(link).len());
         let _room_for_base = link.as_ref().map(|_| self.headroom.keep_for(seal.len));
-        let file = self.account_for(Slot { _room_for_base, ..Slot::new(path, body_len, has_tail) });
+        let file = self.account_for(Slot { _room_for_base, coded, ..Slot::new(path, body_len, has_tail) });
         link.as_ref().inspect(|_| file.never_reuse());
         let is_short = file_len < file.slot().file_len();
         let flaw = flaw.or(is_short.then(|| format!("{:?} is too short", file.path())));
@@ -151,7 +154,7 @@ impl Files {
         let (place, mut header) = (Shape::of_file(file_len)?.second_header(), Header([0; HEADER_BYTES]));
         let start = &mut header.0[..HEADER_START_BYTES];
         self.disk.read(path).and_then(|file| file.read_at(start, place.start)).ok()?;
-        let label = header.label().ok().filter(|label| matches!(label, Label::Extent(_) | Label::Delta(_)));
+        let label = header.label().ok().filter(|label| !matches!(label, Label::Damaged(_) | Label::Spare));
         Some((label?, true))
     }
 

@@ -1,22 +1,19 @@
-//! Reading extent files: with checks, or as far as they can be mended.
+//! Reading extent files: with checks.
 
-use std::{io, ops::Range, path::Path};
+use std::{io, path::Path};
 
 use bytes::Bytes;
 use reshard_base::{Checksum, Context, Result, checksum};
-use reshard_plan::{CHUNK_BYTES, MAX_EXTENT_BYTES, chunk_checksum};
-use reshard_wire::{
-    Seal,
-    chain::Link,
-    salvage::{Outline, Scraps},
-};
+use reshard_plan::{CHUNK_BYTES, chunk_checksum};
+use reshard_wire::{Seal, chain::Link};
 
-use super::ExtentFile;
+use super::{ExtentFile, Form};
 use crate::{
+    coded::decode_slot,
     disk::{Attributes, Disk, FileReader},
     fault::Fault,
     header::{DeltaFrame, HEADER_BYTES, Header},
-    parity::{Shape, Tail, salvage},
+    parity::{Shape, Tail},
 };
 
 /// Whether a file's bytes are worth leaving in the page cache.
@@ -38,24 +35,38 @@ impl Wanted {
 impl ExtentFile {
     /// Fills `bytes` with the extent's chunks from `first_chunk` on, checked.
     pub fn read(&self, seal: &Seal, first_chunk: usize, bytes: &mut [u8]) -> Result<(), Fault> {
-        self.with_reader(|file| {
-            file.read_at(bytes, HEADER_BYTES + first_chunk * CHUNK_BYTES)?;
-            check_chunks(seal, first_chunk, bytes)
-        })
+        self.read_chunks(self.form(), first_chunk, bytes, |file, bytes, offset| {
+            file.read_at(bytes, HEADER_BYTES + offset)
+        })?;
+        check_chunks(seal, first_chunk, bytes).map_err(|error| self.fault(error))
     }
 
     /// Reads one chunk past the page cache. The caller must check it, or what it makes of it.
     pub fn read_unchecked(&self, chunk: usize, bytes: &mut [u8]) -> Result<(), Fault> {
-        self.with_reader(|file| file.read_once_at(bytes, HEADER_BYTES + chunk * CHUNK_BYTES))
+        self.read_chunks(self.form(), chunk, bytes, |file, bytes, offset| {
+            file.read_once_at(bytes, HEADER_BYTES + offset)
+        })
     }
 
-    /// [`Self::read`] for a file that is damaged, which mends its bad blocks from its parity.
-    pub fn read_mending(&self, seal: &Seal, first_chunk: usize, bytes: &mut [u8]) -> Result<(), Fault> {
-        // A file that can't be named may have a tail all the same. If it has none, nothing matches and nothing changes.
-        let shape = Shape { body_len: seal.len as usize };
+    /// Fills `bytes` with chunks, unchecked. `read` gives the body's bytes from an offset on.
+    pub(super) fn read_chunks(
+        &self,
+        form: Form,
+        first_chunk: usize,
+        bytes: &mut [u8],
+        read: impl Fn(&dyn FileReader, &mut [u8], usize) -> io::Result<()>,
+    ) -> Result<(), Fault> {
+        let Some(coded) = form else {
+            return self.with_reader(|file| read(file, bytes, first_chunk * CHUNK_BYTES));
+        };
+        let mut buffer = self.files.chunk_buffer()?;
         self.with_reader(|file| {
-            salvage(file, shape, first_chunk * CHUNK_BYTES, bytes)?;
-            check_chunks(seal, first_chunk, bytes)
+            require(first_chunk * CHUNK_BYTES + bytes.len() <= coded.len as usize, "it has no such chunk")?;
+            (first_chunk..).zip(bytes.chunks_mut(CHUNK_BYTES)).try_for_each(|(chunk, bytes)| {
+                let slot = coded.slot(chunk);
+                read(file, &mut buffer[..slot.len()], slot.start)?;
+                decode(&buffer[..slot.len()], bytes)
+            })
         })
     }
 
@@ -78,28 +89,6 @@ impl ExtentFile {
             require(chunk_checksum(&body[frame.delta()]) == link.sum, "a delta's checksum is wrong")
         })?;
         Ok(Bytes::from_owner(body).slice(frame.delta()))
-    }
-
-    /// Reads all that is left of a damaged delta, and mends its bad blocks from the file's parity.
-    pub fn read_scraps(&self, link: &Link) -> Result<Scraps, Fault> {
-        let frame = DeltaFrame::of(link);
-        self.scraps(frame.len(), 0..frame.len(), frame.delta())
-    }
-
-    /// [`Self::read_scraps`] for one chunk of a whole extent.
-    pub fn read_chunk_scraps(&self, seal: &Seal, chunk: usize) -> Result<Scraps, Fault> {
-        let len = chunk_len(seal, chunk);
-        self.scraps(seal.len as usize, chunk * CHUNK_BYTES..chunk * CHUNK_BYTES + len, 0..len)
-    }
-
-    /// Reads a `span` of a body of this length, and gives the `wanted` part of that.
-    fn scraps(&self, body_len: usize, span: Range<usize>, wanted: Range<usize>) -> Result<Scraps, Fault> {
-        // As in `read_mending`, a file that can't be named may have a tail all the same.
-        let (shape, mut bytes) = (Shape { body_len }, vec![0; span.len()]);
-        let doubtful = self.with_reader(|file| salvage(file, shape, span.start, &mut bytes))?;
-        let in_wanted = |at: usize| (at.clamp(wanted.start, wanted.end) - wanted.start) as u32;
-        let doubtful = doubtful.into_iter().map(|Range { start, end }| in_wanted(start)..in_wanted(end));
-        Ok(Scraps { doubtful: doubtful.collect(), bytes: bytes[wanted].to_vec() })
     }
 
     /// Syncs the file and its name, which a process that crashed may have left unsynced.
@@ -136,8 +125,15 @@ impl ExtentFile {
 
     /// [`Self::verify`], which lends `visit` each chunk that has passed, while that is in the processor's cache.
     pub fn verify_and_lend(&self, seal: &Seal, mut visit: impl FnMut(usize, &mut [u8])) -> Result<(), Fault> {
-        self.read_back(Header::of_extent(seal), Wanted::Once, |chunk, bytes| {
-            check_chunks(seal, chunk, bytes).map(|()| visit(chunk, bytes))
+        let mut check =
+            |chunk, bytes: &mut [u8]| check_chunks(seal, chunk, bytes).map(|()| visit(chunk, bytes));
+        let Some(coded) = self.form() else {
+            return self.read_back(Header::of_extent(seal), Wanted::Once, check);
+        };
+        let mut buffer = self.files.chunk_buffer()?;
+        self.read_back(Header::of_coded(seal, coded), Wanted::Once, |chunk, slot| {
+            let bytes = &mut buffer[..chunk_len(seal, chunk)];
+            decode(slot, bytes).and_then(|()| check(chunk, bytes))
         })
     }
 
@@ -152,7 +148,7 @@ impl ExtentFile {
         })
     }
 
-    /// Checks the header and the tail, and has `check_chunk` check each chunk of the body. All come from the disk itself.
+    /// Checks the header and the tail, and has `check_chunk` check each chunk or slot of the body. All come from the disk.
     fn read_back(
         &self,
         right: Header,
@@ -161,13 +157,14 @@ impl ExtentFile {
     ) -> Result<(), Fault> {
         let (attributes, len, mut buffer) =
             (self.attributes_now()?, self.slot().len, self.files.chunk_buffer()?);
+        let stride = self.form().map_or(CHUNK_BYTES, |coded| coded.stride as usize);
         let mut tail = self.has_parity().then(|| self.files.begin_tail(&right, len)).transpose()?;
         self.with_reader(|file| {
             file.forget_cache()?;
             let header = read_header(file)?;
             require(header.label().ok() == right.label().ok(), "its header is wrong")?;
-            for (chunk, start) in (0..len).step_by(CHUNK_BYTES).enumerate() {
-                let bytes = &mut buffer[..CHUNK_BYTES.min(len - start)];
+            for (chunk, start) in (0..len).step_by(stride).enumerate() {
+                let bytes = &mut buffer[..stride.min(len - start)];
                 wanted.read_at(file, bytes, HEADER_BYTES + start)?;
                 tail.iter_mut().for_each(|tail| tail.add(start, bytes));
                 check_chunk(chunk, bytes)?;
@@ -183,34 +180,20 @@ impl ExtentFile {
         Ok(())
     }
 
-    /// Checksums the chunks as they are, for a file that has no seal to check them against. Nothing says whether such
-    /// a file ends with a tail, so it is outlined both ways.
-    pub fn outlines(&self) -> Result<Vec<Outline>> {
-        let len = self.slot().len;
-        let lens = Shape::of_file(HEADER_BYTES + len).map(|shape| shape.body_len).into_iter().chain([len]);
-        lens.map(|len| self.outline(len.min(MAX_EXTENT_BYTES))).collect()
-    }
-
-    fn outline(&self, len: usize) -> Result<Outline> {
-        let (mut sums, mut buffer) = (Vec::new(), self.files.chunk_buffer()?);
-        for start in (0..len).step_by(CHUNK_BYTES) {
-            let chunk = &mut buffer[..CHUNK_BYTES.min(len - start)];
-            sums.push(match self.with_reader(|file| file.read_at(chunk, HEADER_BYTES + start)) {
-                Ok(()) => Some(checksum(chunk)),
-                Err(Fault::Damaged(_)) => None,
-                Err(fault) => return Err(fault.into()),
-            });
-        }
-        Ok(Outline { len: len as u32, sums })
-    }
-
     fn attributes_now(&self) -> Result<Attributes, Fault> {
-        self.files.disk.attributes(self.path()).map_err(|error| unreadable(self.path(), error))
+        self.files.disk.attributes(self.path()).map_err(|error| self.fault(error))
     }
 
-    fn with_reader<T>(&self, read: impl FnOnce(&dyn FileReader) -> io::Result<T>) -> Result<T, Fault> {
+    pub(super) fn fault(&self, error: io::Error) -> Fault {
+        unreadable(self.path(), error)
+    }
+
+    pub(super) fn with_reader<T>(
+        &self,
+        read: impl FnOnce(&dyn FileReader) -> io::Result<T>,
+    ) -> Result<T, Fault> {
         let result = self.files.disk.read(self.path()).and_then(|file| read(&*file));
-        result.map_err(|error| unreadable(self.path(), error))
+        result.map_err(|error| self.fault(error))
     }
 }
 
@@ -231,7 +214,11 @@ pub(super) fn read_header(file: &dyn FileReader) -> io::Result<Header> {
     Ok(header)
 }
 
-fn check_chunks(seal: &Seal, first: usize, bytes: &[u8]) -> io::Result<()> {
+fn decode(slot: &[u8], chunk: &mut [u8]) -> io::Result<()> {
+    require(decode_slot(slot, chunk).is_some(), "a chunk's code is wrong")
+}
+
+pub(super) fn check_chunks(seal: &Seal, first: usize, bytes: &[u8]) -> io::Result<()> {
     require(seal.matches(first, bytes), "a chunk's checksum is wrong")
 }
 

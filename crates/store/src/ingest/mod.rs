@@ -29,6 +29,7 @@ use crate::{
     chains::{Chains, Part},
     compactor::Compactor,
     copy::ExtentCopy,
+    file::ExtentFile,
     header::{DeltaFrame, Header},
     health::Verdict,
     repairer::Repairer,
@@ -273,6 +274,9 @@ impl Ingest {
         self.blocking(move |part| {
             let _held = (counted, turn);
             part.compactor.save_making_room(&copy, 0)?;
+            if copy.file.get().is_some_and(ExtentFile::is_in_doubt) {
+                part.verifier.read_back_or_free(&copy)?;
+            }
             part.chains.index.lock().insert_listed(copy)
         })
         .await

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::Result;
+use reshard_base::{Result, checksum};
 use reshard_plan::{CHUNK_BYTES, Sum};
 use reshard_session::{PeerCall, expect};
 use reshard_transfer::fetch::Source;
@@ -13,7 +13,7 @@ use reshard_wire::{
     Durability, Seal,
     chain::{Ancestor, Condition, Link, State},
     message::{StoreRequest, StoreResponse},
-    salvage::{Remains, Scraps, join_scraps, recover_seal},
+    salvage::{Remains, Scraps, pairs, recover_seal},
 };
 use tokio::time::sleep;
 use tokio_util::task::task_tracker::TaskTrackerToken;
@@ -26,9 +26,10 @@ use crate::{
     arrival::{Arrival, check_arrival},
     chain::Chain,
     chains::Part,
+    coded::{join_chunk, max_slot_len},
     copy::ExtentCopy,
     fault::Fault,
-    file::chunk_len,
+    file::{ExtentFile, chunk_len},
 };
 
 /// How often the store tries again to replace the files in quarantine whose sound copies are only in memory.
@@ -167,7 +168,9 @@ impl Repairer {
     ) -> Result<Option<Vec<u8>>> {
         let (request, own) = (|skip| StoreRequest::ReadScraps { link: link.clone(), skip }, link.clone());
         let find_own = move |part: &Self, skip| part.chains.find_scraps(&own, skip);
-        self.join_files(link.sum, link.len as usize, sources, request, find_own).await
+        let sum = link.sum;
+        let join = move |[first, second]: [&Scraps; 2]| first.join(second, |bytes| checksum(bytes) == sum);
+        self.join_files(link.len as usize, sources, request, find_own, join).await
     }
 
     /// Makes a chunk that is wrong in every file from two of them.
@@ -180,20 +183,24 @@ impl Repairer {
         let request = |skip| StoreRequest::ReadChunkScraps { seal: seal.clone(), chunk: chunk as u32, skip };
         let own = seal.clone();
         let find_own = move |part: &Self, skip| part.chains.find_chunk_scraps(&own, chunk, skip);
-        self.join_files(seal.sums[chunk], chunk_len(seal, chunk), sources, request, find_own).await
+        let (len, sum) = (chunk_len(seal, chunk), seal.sums[chunk]);
+        self.join_files(max_slot_len(len), sources, request, find_own, move |files| {
+            join_chunk(files, len, sum)
+        })
+        .await
     }
 
-    /// Finds the `len` bytes with this checksum in the scraps that other stores give for `request`, and `find_own` here.
+    /// Has `join` try pairs of the scraps, of `len` bytes, that other stores give for `request`, and `find_own` here.
     ///
     /// A store can't tell which of its nameless files is the right one, so each is tried in turn. Only every store's first
     /// answer is kept for that: where both files are nameless, nothing would have told the checksum.
     async fn join_files(
         self: &Arc<Self>,
-        sum: u64,
         len: usize,
         sources: &mut Sources<'_>,
         request: impl Fn(u32) -> StoreRequest,
         find_own: impl FnOnce(&Self, u32) -> Result<Scraps, Fault> + Clone + Send + 'static,
+        join: impl Fn([&Scraps; 2]) -> Option<Vec<u8>> + Copy + Send + 'static,
     ) -> Result<Option<Vec<u8>>> {
         let (mut firsts, mut holders) = (Arc::<[Scraps]>::default(), sources.answering());
         for skip in 0..MAX_SCRAP_FILES {
@@ -215,7 +222,7 @@ impl Repairer {
             if skip == 0 {
                 firsts = scraps.clone();
             }
-            let join = move |_: &Self| join_scraps(sum, &known, &scraps);
+            let join = move |_: &Self| pairs(&known, &scraps).find_map(join);
             if let Some(found) = self.blocking(join).await {
                 return Ok(Some(found));
             }
@@ -256,7 +263,8 @@ impl Repairer {
 
     /// A disk that has spoiled a file may spoil its replacement too. The error then has the leader turn to another store.
     fn read_back_if_suspect(&self, copy: &Arc<ExtentCopy>) -> Result<()> {
-        if self.chains.index.lock().damage_found() == 0 {
+        let is_in_doubt = copy.file.get().is_some_and(ExtentFile::is_in_doubt);
+        if !is_in_doubt && self.chains.index.lock().damage_found() == 0 {
             return Ok(());
         }
         self.verifier.read_back_or_free(copy)

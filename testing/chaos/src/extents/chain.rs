@@ -22,6 +22,8 @@ pub struct Part {
     pub path: PathBuf,
     /// Where the extent or the delta is in it.
     pub body: std::ops::Range<u64>,
+    /// Where its chunks begin, if it is a whole extent.
+    pub chunk_starts: Vec<u64>,
 }
 
 /// What a node's files show besides its intact extents.
@@ -115,7 +117,12 @@ impl Files {
             let mut pending = vec![(&**base, base.bytes.clone(), Vec::new())];
             while let Some((file, bytes, mut parts)) = pending.pop() {
                 let State { publish, index, .. } = file.header.state;
-                parts.push(Part { publish, path: file.path.clone(), body: file.header.body() });
+                parts.push(Part {
+                    publish,
+                    path: file.path.clone(),
+                    body: file.header.body(),
+                    chunk_starts: file.header.chunk_starts(),
+                });
                 for child in children.remove(&file.header.state).unwrap_or_default() {
                     pending.extend(child.applied_to(&bytes).map(|next| (child, next, parts.clone())));
                 }

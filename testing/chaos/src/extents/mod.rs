@@ -1,4 +1,4 @@
-//! Reading a node's extent files. It shares no code with the store but the checksums and the decoding of a delta,
+//! Reading a node's extent files. It shares no code with the store but the checksums and the codes of deltas and of floats,
 //! and asks no process.
 
 mod chain;
@@ -14,7 +14,7 @@ use std::{
 
 use chain::Files;
 pub use chain::{Chains, Holdings, Part, Tallies};
-pub use file::{BLOCK_BYTES, CHUNK_BYTES, HEADER_BYTES, Publish, State, parity_of};
+pub use file::{BLOCK_BYTES, HEADER_BYTES, Publish, State, parity_of};
 use reshard_base::{Context, Error, Result};
 use reshard_client::VersionInfo;
 use serde::{Deserialize, Serialize};

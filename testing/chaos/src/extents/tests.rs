@@ -4,7 +4,7 @@ use reshard_base::{Hash, checksum, encode};
 use reshard_plan::{Lanes, changes};
 
 use super::{
-    file::{DELTA_MAGIC, WHOLE_MAGIC},
+    file::{CHUNK_BYTES, DELTA_MAGIC, WHOLE_MAGIC},
     *,
 };
 use crate::models::tally;

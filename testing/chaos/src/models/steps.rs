@@ -39,6 +39,8 @@ pub(super) struct Weights {
     tick: u32,
     /// The logarithm of the period.
     period_bits: u32,
+    /// The bits that are drawn at random.
+    drawn: u32,
     active_eighths: Option<u32>,
 }
 
@@ -85,6 +87,8 @@ impl Weights {
             active: mix(resting ^ temper.key),
             tick,
             period_bits: temper.period.ilog2(),
+            // One model's bytes shrink as floats' do, so that the stores have both plain and coded files.
+            drawn: if model == Model::Large { 0x8f8f_8f8f } else { u32::MAX },
             active_eighths: temper.active_eighths,
         }
     }
@@ -102,7 +106,7 @@ impl Weights {
             (true, false) => (self.active, changes),
             (true, true) => (self.active.wrapping_add(changes << 11), 0),
         };
-        mix(place ^ key).wrapping_add(drift)
+        (mix(place ^ key) & self.drawn).wrapping_add(drift)
     }
 }
 

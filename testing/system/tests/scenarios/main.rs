@@ -8,6 +8,8 @@ mod budgets;
 mod chain_damage;
 mod chain_files;
 mod chains;
+#[cfg(target_arch = "x86_64")]
+mod coded_damage;
 mod couriers;
 mod crowds;
 mod damage;

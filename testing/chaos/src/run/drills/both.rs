@@ -8,7 +8,7 @@ use reshard_client::{Selector, VersionInfo};
 
 use super::{Run, Step};
 use crate::{
-    extents::{CHUNK_BYTES, HEADER_BYTES, Part, parity_of},
+    extents::{HEADER_BYTES, Part, parity_of},
     load::STORES,
     models::Model,
     record::Event,
@@ -118,7 +118,7 @@ fn places_in<'a>(
     let partner = |part: &Part| long[1..].iter().find(|other| other.publish == part.publish);
     let mut deltas = Vec::from_iter(short[1..].iter().filter_map(|part| Some((part, partner(part)?))));
     random.shuffle(&mut deltas);
-    let mut chunks = Vec::from_iter(short[0].body.clone().step_by(CHUNK_BYTES));
+    let mut chunks = Vec::from_iter(0..short[0].chunk_starts.len());
     random.shuffle(&mut chunks);
     let mut within = |part: &'a Part| (part, random.u64(part.body.clone()));
     let in_bases = |first, second| [(&short[0], first), (&long[0], second)];
@@ -131,9 +131,11 @@ fn places_in<'a>(
             (Pattern::BaseAndDelta, [within(&short[0]), within(delta.1)])
         }
         (Pattern::ChunkAndHeader, ..) | (_, _, [_]) => {
-            (Pattern::ChunkAndHeader, in_bases(chunks[0], PADDING_AT))
+            (Pattern::ChunkAndHeader, in_bases(short[0].chunk_starts[chunks[0]], PADDING_AT))
         }
-        _ => (Pattern::TwoChunks, in_bases(chunks[0], chunks[1])),
+        _ => {
+            (Pattern::TwoChunks, in_bases(short[0].chunk_starts[chunks[0]], long[0].chunk_starts[chunks[1]]))
+        }
     }
 }
 
