@@ -160,7 +160,8 @@ subscriber = Subscriber(store, "m", target, group=dist.group.WORLD)
 print(flush=True)
 input()
 def tell():
-    while store.traffic().received < weights.nbytes:
+    # Equal values cross coded, in five eighths of their bytes.
+    while store.traffic().received < weights.nbytes * 5 // 8:
         time.sleep(0.01)
     print("pulled", flush=True)
 (teller := threading.Thread(target=tell, daemon=True)).start()
