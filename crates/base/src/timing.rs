@@ -20,7 +20,11 @@ pub const QUIET_SHARE_OF_PATIENCE: f64 = 0.4;
 pub const FAR_PATIENCE: Duration = Duration::from_secs(4);
 /// After this silence and a round trip, such a store is left as soon as another holder answers, unless a parcel is half here.
 pub const FAR_STORE_QUIET_AFTER: Duration = Duration::from_millis(600);
-/// How long a host's own node may be silent. Going on without it costs the relay, so this is generous.
+/// After this silence in a call, a client asks its own node a short question beside it.
+pub const NODE_QUIET_AFTER: Duration = Duration::from_millis(600);
+/// A node that leaves that unanswered for this long is taken to be paused.
+pub const NODE_ANSWERS_WITHIN: Duration = Duration::from_secs(1);
+/// How long a node that answers it may be silent in the call. Going on without it costs the relay, so this is generous.
 pub const NODE_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a peer may stall in mid-exchange while it holds one of a node's buffers.
 pub const PEER_PATIENCE: Duration = Duration::from_secs(10);
@@ -32,6 +36,9 @@ const _: () = {
     assert!(((2 * ms(KEEPALIVE)) as f64) < QUIET_SHARE_OF_PATIENCE * ms(PATIENCE) as f64);
     // Nor does it make a far site leave a store.
     assert!(2 * ms(KEEPALIVE) < ms(FAR_STORE_QUIET_AFTER));
+    // Nor does it trouble a host's own node, which gets no less time than a peer.
+    assert!(2 * ms(KEEPALIVE) < ms(NODE_QUIET_AFTER));
+    assert!(ms(PATIENCE) <= ms(NODE_QUIET_AFTER) + ms(NODE_ANSWERS_WITHIN));
     // A node has tried another source before a reader, or a peer, that waits for it gives up.
     assert!(ms(PATIENCE) < ms(NODE_PATIENCE));
     assert!(ms(PATIENCE) < ms(PEER_PATIENCE));
@@ -293,6 +300,8 @@ pub const NOTICE_LASTS: Duration = Duration::from_secs(15 * 60);
 pub const NOTICE_RENEWAL: Duration = Duration::from_secs(5 * 60);
 /// How often the leader moves kept extents to keepers that have too few. A host gets some once it has seen a whole period.
 pub const KEEPERS_LEVEL_EVERY: Duration = Duration::from_secs(30);
+/// How long a far site passes over a keeper that was slow. Its next trial may cost one sync half as long again.
+pub const SLOW_KEEPER_RESTS: Duration = Duration::from_secs(5 * 60);
 /// How long a keeper keeps what nobody reads, so that an engine can restart.
 pub const KEEPER_LINGERS: Duration = Duration::from_secs(10 * 60);
 /// How long a host waits for the table of keepers to take account of a new reader, before anything crosses from another site.

@@ -11,7 +11,10 @@ use reshard_session::{Lease, Renewal, Session, exchange};
 use reshard_wire::{HoldId, Selector, Tenure, message::LocalRequest};
 use tokio::{sync::watch, time::sleep};
 
-use crate::local::{LOOK_FOR_NODE_EVERY, NodeHold};
+use crate::{
+    local::{LOOK_FOR_NODE_EVERY, NodeHold},
+    silence::Silence,
+};
 
 /// Whatever keeps a version from being deleted, until it is dropped. It begins as a lease.
 pub(crate) enum Keeper {
@@ -66,7 +69,7 @@ struct Granted {
 impl NodeHold {
     /// Watches the node in the background, and takes the hold over if the node fails or can't renew it.
     pub fn keep(self, session: &Arc<Session>, model: &str) -> Kept {
-        let Self { mut connection, id, version, socket, claim, is_own } = self;
+        let Self { mut connection, id, version, socket, silence, claim, is_own } = self;
         let (wanted, granted) = (
             watch::Sender::new(Tenure::Lease),
             watch::Sender::new(Granted { tenure: Tenure::Lease, refusal: None }),
@@ -76,7 +79,7 @@ impl NodeHold {
         let task = Keeping { session: session.clone(), model, number, id, wanted: wishes, granted };
         session.spawn_goodbye(async move {
             let _claim = claim;
-            match task.through_node(&mut connection).await {
+            match task.through_node(&mut connection, &silence).await {
                 Ok(()) => connection.recycle(),
                 // The connection stays open meanwhile: a node that wakes up takes its end as a release.
                 Err(_) => Box::pin(task.take_over(&socket, is_own)).await,
@@ -111,7 +114,7 @@ impl Keeping {
     }
 
     /// Returns once the node has released the hold, or has failed.
-    async fn through_node(&self, connection: &mut Connection) -> Result<()> {
+    async fn through_node(&self, connection: &mut Connection, silence: &Silence) -> Result<()> {
         let mut wanted = self.wanted.clone();
         loop {
             let request = tokio::select! {
@@ -123,11 +126,13 @@ impl Keeping {
                 () = connection.closed() => return Err(Error::unavailable("the node has hung up")),
                 () = sleep(HOLD_RENEWAL) => LocalRequest::Ping,
             };
-            let answer = exchange(connection, &request).await;
             match request {
-                LocalRequest::Release => return answer.map(drop),
-                LocalRequest::Keep(tenure) => self.note(tenure, answer)?,
-                _ => _ = answer?,
+                LocalRequest::Release => return exchange(connection, &request).await.map(drop),
+                // A read waits for this one.
+                LocalRequest::Keep(tenure) => {
+                    self.note(tenure, silence.exchange(connection, &request).await)?
+                }
+                _ => _ = exchange(connection, &request).await?,
             }
         }
     }

@@ -43,6 +43,7 @@ mod reader;
 mod replica;
 mod rescue;
 mod revert;
+mod silence;
 mod store;
 mod turns;
 mod upgrade;

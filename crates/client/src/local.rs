@@ -3,10 +3,7 @@
 use std::{
     fs::File,
     os::unix::fs::{FileTypeExt, MetadataExt},
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -20,9 +17,8 @@ use reshard_wire::{
     message::{LocalRequest, LocalResponse, Patch, PeerRequest, PeerResponse, Request, Shapes, Waiter},
 };
 use tokio::time::Instant;
-use tokio_util::task::AbortOnDropHandle;
 
-use crate::Store;
+use crate::{Store, silence::Silence};
 
 /// How often a client whose node has failed looks whether it is back.
 pub(crate) const LOOK_FOR_NODE_EVERY: Duration = Duration::from_secs(1);
@@ -46,39 +42,22 @@ impl From<Error> for NodeError {
 pub(crate) struct LocalNode {
     pub session: Arc<Session>,
     pub address: Address,
-    /// Set while the node is known to answer nothing, so that calls go round it at once.
-    is_silent: Arc<AtomicBool>,
-    /// The last task that was started to find that out.
-    probe: Mutex<Option<AbortOnDropHandle<()>>>,
+    pub silence: Arc<Silence>,
     /// The node's lifeline as the last claim had it, and its inode.
     lifeline: Mutex<(Weak<SocketFd>, u64)>,
 }
 
-/// A wait for the node. If it is dropped unfinished, the caller's timeout has come before the node's.
-struct Wait<'a>(Option<&'a LocalNode>);
-
-impl Drop for Wait<'_> {
-    fn drop(&mut self) {
-        self.0.inspect(|node| node.probe());
-    }
-}
-
 impl LocalNode {
     pub fn new(session: Arc<Session>, address: Address) -> Self {
-        Self {
-            session,
-            address,
-            is_silent: Arc::default(),
-            probe: Mutex::default(),
-            lifeline: Mutex::default(),
-        }
+        let silence = Silence::new(session.clone(), address.clone()).into();
+        Self { session, address, silence, lifeline: Mutex::default() }
     }
 
     /// Takes the descriptors of a claim, which follow the answer that counts them. Claims share one for the lifeline.
     pub async fn receive_claim(&self, connection: &mut Connection, count: u8) -> Result<Vec<Arc<SocketFd>>> {
         let mut claim = Vec::new();
         for _ in 0..count {
-            let file = File::from(connection.recv_fd().await?);
+            let file = File::from(self.silence.sign(connection.recv_fd()).await?);
             let metadata = file.metadata()?;
             let mut descriptor = Arc::new(SocketFd::open(|| std::io::Result::Ok(file.into()))?);
             if metadata.file_type().is_socket() {
@@ -91,15 +70,9 @@ impl LocalNode {
         Ok(claim)
     }
 
-    pub fn is_silent(&self) -> bool {
-        self.is_silent.load(Relaxed)
-    }
-
     pub async fn connect(&self) -> Result<Connection> {
-        if self.is_silent() {
-            return Err(Error::unavailable("it has fallen silent"));
-        }
-        self.watched(self.session.endpoint.connect(&self.address, Lane::Data, NODE_PATIENCE)).await
+        self.silence.check()?;
+        self.silence.sign(self.session.endpoint.connect(&self.address, Lane::Data, NODE_PATIENCE)).await
     }
 
     pub async fn exchange<R: Request>(
@@ -107,12 +80,12 @@ impl LocalNode {
         connection: &mut Connection,
         request: &R,
     ) -> Result<R::Response> {
-        self.watched(connection.call(&request.envelope())).await?
+        self.silence.exchange(connection, request).await
     }
 
     /// Receives a further answer to the last request.
     pub async fn next_answer(&self, connection: &mut Connection) -> Result<LocalResponse> {
-        self.watched(connection.recv()).await?
+        self.silence.answer(connection).await
     }
 
     /// Receives the patches that an answer has announced, each with its extent and digest. If they are damaged it gives none,
@@ -125,7 +98,7 @@ impl LocalNode {
         sum: u64,
     ) -> Result<Vec<((u32, Hash), Patch)>> {
         let mut body = vec![0; shapes.bytes() as usize];
-        self.watched(connection.read_payload(&mut body)).await?;
+        self.silence.sign(connection.read_payload(&mut body)).await?;
         if checksum(&body) != sum {
             return Ok(Vec::new());
         }
@@ -133,47 +106,11 @@ impl LocalNode {
         Ok(extents.into_iter().zip(patches).collect())
     }
 
-    /// Notes a node that fails slowly. One that fails at once costs nothing to try again.
-    async fn watched<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        let (began, mut wait) = (Instant::now(), Wait(Some(self)));
-        let outcome = work.await;
-        if outcome.is_err() && began.elapsed() >= NODE_PATIENCE {
-            self.is_silent.store(true, Relaxed);
-        } else {
-            wait.0 = None;
-        }
-        outcome
-    }
-
-    /// Asks the node in the background until it answers or fails at once, and keeps `is_silent` true to that. So calls
-    /// that are too short to find a node silent still learn of it.
-    fn probe(&self) {
-        let mut probe = self.probe.lock();
-        if !self.is_silent.load(Relaxed) && probe.as_ref().is_some_and(|probe| !probe.is_finished()) {
-            return;
-        }
-        let (session, address, is_silent) =
-            (self.session.clone(), self.address.clone(), self.is_silent.clone());
-        let ask_until_answered = async move {
-            loop {
-                let began = Instant::now();
-                let has_failed = session.ask(&address, &PeerRequest::Stats, NODE_PATIENCE).await.is_err();
-                let was_silent = has_failed && began.elapsed() >= NODE_PATIENCE;
-                is_silent.store(was_silent, Relaxed);
-                if !was_silent {
-                    return;
-                }
-            }
-        };
-        *probe = Some(AbortOnDropHandle::new(self.session.environment.spawn(ask_until_answered)));
-    }
-
-    /// Who the node is, if there is one.
+    /// Who the node is, if there is one. A writer asks only once, so this is patient.
     pub async fn identify(&self) -> Option<NodeStats> {
-        let mut connection = self.connect().await.ok()?;
-        let stats = self.exchange(&mut connection, &PeerRequest::Stats).await.ok()?;
-        connection.recycle();
-        expect!(stats, PeerResponse::Stats(stats) => stats).ok()
+        self.silence.check().ok()?;
+        let ask = self.session.ask(&self.address, &PeerRequest::Stats, NODE_PATIENCE);
+        expect!(self.silence.patiently(ask).await.ok()?, PeerResponse::Stats(stats) => stats).ok()
     }
 
     /// The keepers of a model at the node's site. The session learns its place with them.
@@ -291,7 +228,15 @@ impl AskedHold<'_> {
         mark.map_or(Ok(()), |mark| mark.check(model, version.number))?;
         session.marks.lock().note_version(model, &version)?;
         session.marks.lock().note_read(model, version.number);
-        Ok(NodeHold { connection, id, version, socket: address.clone(), claim, is_own })
+        Ok(NodeHold {
+            connection,
+            id,
+            version,
+            socket: address.clone(),
+            silence: node.silence.clone(),
+            claim,
+            is_own,
+        })
     }
 }
 
@@ -301,6 +246,7 @@ pub(crate) struct NodeHold {
     pub id: HoldId,
     pub version: VersionInfo,
     pub socket: Address,
+    pub silence: Arc<Silence>,
     /// Whether no other reader shares it.
     pub is_own: bool,
     /// While these are open the hold outlives the node, even if this process is paused. A forked child gets none of them.

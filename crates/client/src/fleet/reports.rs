@@ -16,7 +16,7 @@ use reshard_wire::{
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::listing::Target;
-use crate::Store;
+use crate::{Store, silence::Silence};
 
 /// How long a reader that closes waits for its node to take its last report. Without that it is listed as dead.
 const LAST_REPORT_WITHIN: Duration = Duration::from_millis(500);
@@ -37,7 +37,8 @@ struct Reports {
 
 /// Reports until the target is closed. A node that isn't known to be silent gets `head_start` to have the reader listed.
 pub(super) async fn run(store: Store, first: ReaderReport, target: Arc<Target>, head_start: Duration) {
-    let head_start = if store.node().is_some_and(|it| it.is_silent()) { Duration::ZERO } else { head_start };
+    let head_start =
+        if store.node().is_some_and(|it| it.silence.lasts()) { Duration::ZERO } else { head_start };
     let mut reports = Reports {
         session: store.session().clone(),
         target,
@@ -65,7 +66,7 @@ impl Reports {
         let mut connected = self.unlisted_until(connect()).await;
         loop {
             if let Ok(connection) = connected.and_then(|connection| connection.trusted_with(Some(&model))) {
-                let Err(error) = self.through_node(to_node.insert(connection)).await;
+                let Err(error) = self.through_node(to_node.insert(connection), &node.silence).await;
                 *to_node = None;
                 tracing::debug!(%error, "a reader reports without its node");
             }
@@ -108,12 +109,14 @@ impl Reports {
 
     /// Returns only when the node has hung up or refused. It never gives up on a silent node: one that woke up would
     /// take the end of the connection for the reader's.
-    async fn through_node(&mut self, connection: &mut Connection) -> Result<Infallible> {
+    async fn through_node(&mut self, connection: &mut Connection, silence: &Silence) -> Result<Infallible> {
         let mut roll = self.introduce(connection).await?;
         let mut has_changed_ways = self.direct.is_some();
         loop {
             connection.send(&LocalRequest::Report(self.refresh(roll, has_changed_ways)).envelope()).await?;
-            has_changed_ways = timeout(NODE_PATIENCE, connection.has_news()).await.is_err();
+            let patience = if silence.lasts() { Duration::ZERO } else { NODE_PATIENCE };
+            let news = async { Ok(timeout(patience, connection.has_news()).await.is_ok()) };
+            has_changed_ways = silence.sign(news).await != Ok(true);
             if has_changed_ways {
                 self.directly_until(connection.has_news()).await;
                 continue;

@@ -126,7 +126,7 @@ impl ByNode<'_> {
         else {
             return Err(unexpected_answer());
         };
-        let descriptor = held.connection.recv_fd().await?;
+        let descriptor = self.node.silence.sign(held.connection.recv_fd()).await?;
         let demand =
             demand.or(known).ok_or_else(|| Error::unavailable("the node didn't say what it staged"))?;
         let planned = bound.plan_for(&demand, || Arc::new(Plan::new(&bound.layout, &demand)))?;

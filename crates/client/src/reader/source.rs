@@ -10,10 +10,11 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use reshard_base::{Error, ErrorKind, Result};
+use reshard_base::{Error, ErrorKind, Result, timing::NODE_PATIENCE};
 use reshard_session::Session;
 use reshard_stager::{Stagings, pull_pieces};
 use reshard_wire::{HoldId, Relapse, Selector, message::Resolved};
+use tokio::time::Instant;
 
 use super::{
     alone::Alone,
@@ -288,10 +289,15 @@ impl Source {
                 .get_or_insert_with(|| Arc::new(store.own_stages(&wanted.model)))
                 .clone();
             let alone = Alone { store, wanted, stages: &stages };
-            // A wait goes back to its node, so that the host takes the version once. A pull that has begun goes on.
+            // A wait goes back to its node, so that the host takes the version once. A pull that has begun goes on, unless the
+            // node has only stalled, and for the first time: it may have most of the version by now.
+            let has_stalled =
+                stays_away == LOOK_FOR_NODE_EVERY && store.node().is_some_and(|it| it.silence.lasts());
             let may_go_back = async {
+                let left = Instant::now();
                 store.node_answers(stays_away).await;
-                request.held.borrow().is_none()
+                request.held_as.waits() && request.held.borrow().is_none()
+                    || has_stalled && left.elapsed() < NODE_PATIENCE
             };
             tokio::select! {
                 biased;
@@ -301,7 +307,7 @@ impl Source {
                     }
                 }
                 // A node that answers, and yet fails every read, must not keep interrupting.
-                true = Box::pin(may_go_back), if request.held_as.waits() => stays_away *= 2,
+                true = Box::pin(may_go_back), if request.held_as.waits() || has_stalled => stays_away *= 2,
             }
         }
     }
