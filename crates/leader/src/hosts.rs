@@ -18,7 +18,7 @@ use reshard_base::{
 };
 use reshard_rosters::Rosters;
 use reshard_wire::{
-    Place, Time, WholeRead,
+    Place, PublishId, Time, WholeRead,
     message::{
         Bookmark, Guidance, Heartbeat, HostModels, KeeperNews, Keepers, Reading, Revised, Roster, RosterKey,
         Sequel, Update,
@@ -194,6 +194,12 @@ impl Hosts {
         if std::mem::replace(&mut self.setting, setting) != setting {
             self.changes.note_all();
         }
+    }
+
+    /// The publishes of these writer groups' models that readers at far sites have, or are loading.
+    pub fn far_bases(&self, step: &Step, groups: &BTreeSet<u64>) -> BTreeSet<PublishId> {
+        let models = groups.iter().filter_map(|group| Some(&step.catalog.groups.get(group)?.sealed.model));
+        models.flat_map(|model| self.tables.far_bases(model)).collect()
     }
 
     /// The versions that a node's readers have last taken whole, by model.

@@ -202,12 +202,15 @@ impl Nodes {
         }
         let publishes = node.inventory.as_ref().map(Inventory::publishes).unwrap_or_default();
         let is_open = |group: &u64| catalog.groups.get(group).is_some_and(|group| group.ended.is_none());
+        let groups = publishes.iter().map(|publish| publish.group).collect();
         Ok(Guidance {
+            far_bases: self.hosts.far_bases(step, &groups),
+            lacks_far_bases: beat.store && step.now <= self.started + STORES_REPORT_WITHIN,
             send_inventory: beat.store && outdated,
             free: publishes.iter().copied().filter(|publish| catalog.is_dead(*publish)).collect(),
             lacking: node.lacking(step, beat.peer.id),
             silences,
-            open_groups: publishes.iter().map(|publish| publish.group).filter(is_open).collect(),
+            open_groups: groups.into_iter().filter(is_open).collect(),
             nodes: self.heard.len() as u32,
             ..of_models
         })

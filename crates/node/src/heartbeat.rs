@@ -199,6 +199,7 @@ async fn beat_once(node: &Node, sent: &mut Sent) -> Result<()> {
     sent.models = guidance.bookmark.filter(|_| all_fit).map(|bookmark| (bookmark, models));
     if let Some(store) = &node.store {
         guidance.lacking.into_iter().for_each(|lacking| store.note_lacking(lacking));
+        store.note_far_bases(guidance.far_bases, guidance.lacks_far_bases);
         store.follow(guidance.free, guidance.surplus, guidance.open_groups);
     }
     if let Some(census) = guidance.census.filter(|_| !node.pulse.is_stopping()) {

@@ -132,12 +132,15 @@ impl Neighbours for PeersOfTransfer {
                 owned.push((Located::clone(&extent), Due::new(own_bytes, wanted_by_others)));
             }
         }
+        takes_patches.then(|| keep.room.patching.note());
         depot.take_ahead(goal, layout, owned);
         keep.take_ahead(goal, layout, kept);
     }
 
-    fn note_arrival(&self) {
-        self.peers.keep.room.traffic.note();
+    fn note_arrival(&self, transfer: &Transfer) {
+        let room = &self.peers.keep.room;
+        room.traffic.note();
+        transfer.takes_patches.then(|| room.patching.note());
     }
 
     fn note_complete(&self, time: PullTime, hindsight: Option<Hindsight>) {

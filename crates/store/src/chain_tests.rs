@@ -371,6 +371,30 @@ async fn compaction_folds_up_to_the_oldest_live_version_and_never_the_newest() {
 }
 
 #[tokio::test]
+async fn deltas_stay_for_a_far_sites_base_until_it_moves_on_or_room_is_short() {
+    for is_short in [false, true] {
+        let rig = Rig::with_chain(40).await;
+        let reaches = |base| rig.store.server.count_hops(state(base).id.publish, &[state(40)])[0].is_some();
+        // No deltas lead from the first, and it mustn't keep any in vain.
+        let note =
+            |base| rig.store.note_far_bases([PublishId::default(), state(base).id.publish].into(), false);
+        note(5);
+        rig.store.note_far_bases(BTreeSet::new(), true);
+        rig.free(0..37);
+        rig.store.compactor.compact(state(40)).await.unwrap();
+        assert_eq!([4, 5].map(reaches), [false, true]);
+        if is_short {
+            rig.store.chains.index.lock().set_tight(true);
+            assert_eq!([5, 36, 37].map(reaches), [false, false, true]);
+        } else {
+            note(39);
+            rig.free(0..0);
+            assert_eq!([15, 16].map(reaches), [false, true]);
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_chain_at_the_hard_limit_is_folded_before_it_takes_a_delta() {
     let last = chain::MAX_CHAIN_LENGTH as u64;
     let rig = Rig::with_chain(last).await;

@@ -43,6 +43,8 @@ pub(super) struct Index {
     anchors: Vec<std::sync::Weak<ExtentId>>,
     /// The writer groups that may publish again.
     open_groups: BTreeSet<u64>,
+    /// The publishes that readers at far sites have, or are loading.
+    far_bases: BTreeSet<PublishId>,
     /// Whether the store is too short of room to keep deltas for readers that skip.
     is_tight: bool,
     /// Whether any copy may have become needless since the last collection.
@@ -69,6 +71,7 @@ impl Index {
             heirlooms: Heirlooms::default(),
             anchors,
             open_groups: BTreeSet::new(),
+            far_bases: BTreeSet::new(),
             is_tight: false,
             may_have_garbage: true,
             is_partial,
@@ -333,6 +336,12 @@ impl Index {
         if self.heirlooms.note_lacking(lacking) {
             self.note_change();
         }
+    }
+
+    pub fn note_far_bases(&mut self, mut bases: BTreeSet<PublishId>, lacks_some: bool) {
+        bases.extend(self.far_bases.iter().filter(|_| lacks_some));
+        self.may_have_garbage |= !self.far_bases.is_subset(&bases);
+        self.far_bases = bases;
     }
 
     /// Frees dead publishes, and carries out the part of the leader's order that no repair has overtaken.

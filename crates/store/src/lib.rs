@@ -192,6 +192,12 @@ impl Store {
         self.chains.index.lock().note_lacking(lacking);
     }
 
+    /// Takes the leader's word for what readers at far sites have. The deltas from there on stay, while there is room.
+    /// If it `lacks_some`, the earlier ones stand too.
+    pub fn note_far_bases(&self, bases: BTreeSet<PublishId>, lacks_some: bool) {
+        self.chains.index.lock().note_far_bases(bases, lacks_some);
+    }
+
     /// Frees the publishes that the catalog has ended and the copies that it doesn't need, and notes which groups
     /// may publish again.
     pub fn follow(&self, dead: Vec<PublishId>, surplus: Discard, open_groups: BTreeSet<u64>) {

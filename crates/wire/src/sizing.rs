@@ -28,6 +28,11 @@ const KEPT_BYTES_PER_BYTE: f64 = 1.5;
 /// How many times its size a model's unsaved versions may take.
 const MAX_UNSAVED_MODELS: f64 = 2.0;
 
+/// How many deltas a store keeps behind a running trainer's newest version, for readers that skip.
+pub const DELTAS_KEPT_FOR_READERS: usize = 24;
+/// How many it keeps for a reader at a far site, at most. Each is a file, however little it changes.
+pub const MAX_DELTAS_FOR_FAR_SITES: usize = 512;
+
 /// The most that one copy of a model's unsaved versions may take, with the files' headers.
 pub fn max_unsaved_bytes(model_bytes: u64, extents: usize) -> f64 {
     MAX_UNSAVED_MODELS * model_bytes as f64 * FILE_BYTES_PER_BYTE
@@ -96,10 +101,15 @@ impl Job {
         (self.model_bytes as f64 * self.delta_share()).round() as u64
     }
 
+    /// By how many of the densest steps a reader at a far site can fall behind, and still get a change.
+    pub fn far_steps_behind(&self) -> usize {
+        ((1.0 / self.delta_share()) as usize).min(MAX_DELTAS_FOR_FAR_SITES)
+    }
+
     /// The `--keep-memory` with which so many reader `hosts` of one site keep the whole model.
     pub fn keep_memory_bytes(&self, hosts: usize, is_far: bool) -> u64 {
         let keepers = crate::message::Keepers { hosts: vec![String::new(); hosts], ..Default::default() };
-        let copies = usize::from(keepers.serve(is_far)) + usize::from(is_far && keepers.are_few());
+        let copies = usize::from(keepers.serve(is_far)) + if is_far { crate::message::SPARES } else { 0 };
         let extents = (copies.min(hosts) * self.extents as usize).div_ceil(hosts.max(1));
         (KEPT_BYTES_PER_BYTE * self.model_bytes as f64 * extents as f64 / f64::from(self.extents.max(1)))
             .ceil() as u64

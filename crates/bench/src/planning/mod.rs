@@ -342,8 +342,9 @@ mod tests {
             (&(2 * model).into(), &model.into())
         );
         assert_eq!((&far["link"]["step_bytes"], home["link"].is_null()), (&(model / 8).into(), true));
-        // So small a far site keeps everything twice.
-        assert_eq!([&home["keep_memory_bytes"], &far["keep_memory_bytes"]], [model * 3 / 16, model * 3 / 8]);
+        assert_eq!(far["link"]["steps_behind"], 8);
+        // A far site keeps everything three times.
+        assert_eq!([&home["keep_memory_bytes"], &far["keep_memory_bytes"]], [model * 3 / 16, model * 9 / 16]);
     }
 
     #[test]

@@ -41,6 +41,8 @@ struct LinkReport {
     whole_s: f64,
     step_bytes: u64,
     step_s: f64,
+    /// By how many such steps a reader there can fall behind, as in its first load, and still get a change.
+    steps_behind: usize,
 }
 
 impl<'a> Site<'a> {
@@ -85,6 +87,7 @@ impl<'a> Site<'a> {
                 whole_s: seconds(whole_bytes),
                 step_bytes,
                 step_s: seconds(step_bytes),
+                steps_behind: job.far_steps_behind(),
             }
         });
         let keep_memory_bytes = job.keep_memory_bytes(reader_hosts as usize, link.is_some());
@@ -100,10 +103,11 @@ impl fmt::Display for SiteReport {
             "{name:?}: {reader_hosts} reader hosts with --keep-memory {}",
             flag_size(*keep_memory_bytes)
         )?;
-        let &Some(LinkReport { mbit, whole_bytes, whole_s, step_bytes, step_s }) = link else {
+        let &Some(LinkReport { mbit, whole_bytes, whole_s, step_bytes, step_s, steps_behind }) = link else {
             return Ok(());
         };
         write!(formatter, "; at {mbit} Mbit/s, {} whole in {}", Bytes(whole_bytes), time(whole_s))?;
-        write!(formatter, ", and a step of up to {} in {}", Bytes(step_bytes), time(step_s))
+        write!(formatter, ", and a step of up to {} in {}", Bytes(step_bytes), time(step_s))?;
+        write!(formatter, "; a reader may fall {steps_behind} such steps behind")
     }
 }

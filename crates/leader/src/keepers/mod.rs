@@ -3,6 +3,7 @@
 //! A table is only a hint, and isn't logged. A new leader gives each host the buckets that it says it has.
 
 mod deal;
+mod far;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,7 @@ use std::{
 
 use bytes::Bytes;
 use deal::{Hand, deal};
+use far::Far;
 use reshard_base::{
     Hash,
     timing::{
@@ -25,7 +27,9 @@ use reshard_base::metered::Metered;
 use reshard_catalog::Catalog;
 use reshard_wire::{
     Place, PublishId, Time, VersionState,
-    message::{BUCKETS, Buckets, Heartbeat, Interest, KeeperNews, Keepers, Keeping},
+    message::{
+        BUCKETS, Buckets, FarKeeping, Fitness, Heartbeat, Interest, KeeperNews, Keepers, Keeping, Spares,
+    },
 };
 
 /// The most keepers of one model at one site. It bounds a table, and how often hosts that come and go change that.
@@ -53,6 +57,10 @@ struct Host {
     is_quiet: bool,
     /// Whether it had an earlier leader's table then.
     came_with_table: bool,
+    /// Whether it has any table now.
+    has_table: bool,
+    rack: Option<Arc<str>>,
+    far: FarKeeping,
 }
 
 /// One bucket's keeper, and the one before.
@@ -83,6 +91,8 @@ struct Site {
     publishes: BTreeSet<PublishId>,
     /// As of the last tick: the table's epoch, whether all hosts had been heard, and the fate of those publishes.
     seen: (Option<u64>, bool, KeeperNews),
+    /// Once any host has read from stores at another site.
+    far: Option<Far>,
 }
 
 /// All the hosts of one site that keep anything.
@@ -147,7 +157,12 @@ impl Tables {
         let site = models.entry(model.to_owned()).or_insert_with(|| Site::new(*clock));
         site.clock = *clock - site.began;
         let is_quiet = |address: &str| hosts.get(address).is_none_or(|heard| *clock > *heard + QUIET_AFTER);
-        (site.note(address, keeping, interest, is_quiet), fate(catalog, model, &keeping.publishes))
+        (site.note((place, address), keeping, interest, is_quiet), fate(catalog, model, &keeping.publishes))
+    }
+
+    /// The publishes of a model that the readers at far sites have, or are loading.
+    pub fn far_bases(&self, model: &str) -> impl Iterator<Item = PublishId> {
+        self.0.values().filter_map(|region| region.models.get(model)?.far.as_ref()).flat_map(Far::bases)
     }
 
     /// Forgets the hosts that have fallen silent, levels the tables, and names the models that may have news.
@@ -217,26 +232,39 @@ impl Site {
     }
 
     fn remove(&mut self, address: &str) {
-        self.has_changed |= self.hosts.remove(address).is_some();
+        let Some(host) = self.hosts.remove(address) else { return };
+        self.has_changed = true;
+        if let Some(far) = &mut self.far {
+            far.replace_bases(&host.far, &FarKeeping::default());
+            far.forget(address);
+            // If it is back before the next table, its seats still go to the spares that have their bytes.
+            self.seats.iter_mut().for_each(|seat| _ = seat.first.take_if(|first| **first == *address));
+        }
     }
 
     /// Gives the table, unless the host should stay with its own.
     fn note(
         &mut self,
-        address: &str,
+        (place, address): (&Place, &str),
         keeping: &Keeping,
         interest: Option<&Interest>,
         is_quiet: impl Fn(&str) -> bool,
     ) -> Option<Arc<Keepers>> {
+        // Only a node that has restarted loses its table.
+        if keeping.epoch.is_none() && self.hosts.get(address).is_some_and(|host| host.has_table) {
+            self.remove(address);
+        }
         if !self.hosts.contains_key(address) {
             self.admit(address.into(), keeping);
         }
+        keeping.far.as_deref().inspect(|told| self.note_far(address, told));
         let host = self.hosts.get_mut(address).expect("it was just admitted");
         if host.has_memory != keeping.has_memory || host.interest.as_ref() != interest {
             (host.has_memory, host.interest, self.has_changed) =
                 (keeping.has_memory, interest.cloned(), true);
         }
-        host.filled = keeping.buckets.clone();
+        (host.filled, host.has_table) = (keeping.buckets.clone(), keeping.epoch.is_some());
+        host.rack.clone_from(&place.rack);
         host.publishes.clone_from(&keeping.publishes);
         self.publishes.extend(&keeping.publishes);
         if host.came_with_table && self.clock <= ROSTERS_SETTLE {
@@ -250,8 +278,22 @@ impl Site {
         self.table.clone()
     }
 
+    fn note_far(&mut self, address: &str, told: &FarKeeping) {
+        let host = self.hosts.get_mut(address).expect("it was admitted");
+        self.has_changed |= self.far.is_none();
+        let (far, before) =
+            (self.far.get_or_insert_default(), std::mem::replace(&mut host.far, told.clone()));
+        far.replace_bases(&before, told);
+        for slow in told.slow.iter().filter(|slow| !before.slow.contains(slow)) {
+            if let Some(keeper) = self.keepers.iter().find(|keeper| ***keeper == **slow) {
+                self.has_changed |= far.note_slow(self.clock, address, keeper);
+            }
+        }
+    }
+
     fn admit(&mut self, address: Address, keeping: &Keeping) {
-        for bucket in (0..BUCKETS).filter(|bucket| keeping.buckets.has(*bucket)) {
+        let is_spare = |bucket| keeping.far.as_ref().is_some_and(|far| far.spare_buckets.has(bucket));
+        for bucket in (0..BUCKETS).filter(|bucket| keeping.buckets.has(*bucket) && !is_spare(*bucket)) {
             if !self.has_filled(&self.seats[bucket].first, bucket) {
                 self.seats[bucket].first = Some(address.clone());
             }
@@ -264,6 +306,9 @@ impl Site {
             is_quiet: false,
             publishes: Vec::new(),
             came_with_table: keeping.epoch.is_some(),
+            has_table: false,
+            rack: None,
+            far: FarKeeping::default(),
         };
         self.hosts.insert(address, host);
         self.has_changed = true;
@@ -290,10 +335,19 @@ impl Site {
     fn build(&mut self, veterans_until: Option<Duration>) {
         (self.built, self.has_changed) = (self.clock, false);
         self.choose_keepers();
-        let place = |address: &Option<Address>| self.keepers.binary_search(address.as_ref()?).ok();
-        let hands = self.keepers.iter().map(|address| &self.hosts[address]);
-        let hands =
-            hands.map(|host| Hand { filled: &host.filled, takes_filled: Some(host.came) <= veterans_until });
+        let fitness = self.fitness();
+        let place = |address: &Option<Address>| {
+            self.keepers
+                .binary_search(address.as_ref()?)
+                .ok()
+                .filter(|place| fitness[*place] != Fitness::Slow)
+        };
+        let hosts = || self.keepers.iter().map(|address| &self.hosts[address]).zip(fitness.iter().copied());
+        let hands = hosts().map(|(Host { filled, came, .. }, fitness)| Hand {
+            filled,
+            takes_filled: Some(*came) <= veterans_until,
+            fitness,
+        });
         let before = Vec::from_iter(self.seats.iter().map(|seat| place(&seat.first)));
         let after = if self.keepers.is_empty() { Vec::new() } else { deal(&before, &Vec::from_iter(hands)) };
         let (mut seats, mut formers) = (vec![Seat::default(); BUCKETS], Vec::new());
@@ -307,14 +361,26 @@ impl Site {
             seats[bucket] =
                 Seat { first: Some(self.keepers[keeper].clone()), former: former.cloned().flatten() };
         }
+        let racks = hosts().map(|(host, fitness)| (host.rack.as_deref(), fitness));
         let table = Keepers {
             epoch: 0,
+            spares: self.far.as_ref().map(|_| Spares::among(racks)),
             hosts: self.keepers.iter().map(|address| address.to_string()).collect(),
             firsts: after.into_iter().map(|keeper| keeper as u8).collect(),
             formers: formers.into(),
             profiles: self.profiles(),
         };
         (self.seats, self.table) = (seats, Some(table.with_its_epoch().into()));
+    }
+
+    /// Each keeper's. Beside the stores all are fit, since a host that one holds up asks a store.
+    fn fitness(&mut self) -> Vec<Fitness> {
+        let is_loading =
+            |address: &Address| self.hosts[address].interest.as_ref().is_some_and(|it| it.is_joining);
+        match &mut self.far {
+            Some(far) => far.fitness(self.clock, &self.keepers, is_loading),
+            None => vec![Fitness::Fit; self.keepers.len()],
+        }
     }
 
     /// Those that have bytes come first, then those that are keepers already, and then those that came first. One that

@@ -16,6 +16,7 @@ struct Fleet {
     hosts: BTreeMap<String, Keeping>,
     /// What the leader has sent in tables.
     sent_bytes: usize,
+    racks: BTreeMap<String, String>,
 }
 
 fn address(host: usize) -> String {
@@ -34,6 +35,29 @@ impl Fleet {
         fleet
     }
 
+    /// A far site, whose hosts are dealt to so many racks in turn.
+    fn far(hosts: usize, racks: usize) -> Self {
+        let mut fleet = Self::of(hosts, BUCKETS as u32);
+        fleet.racks = (0..hosts).map(|host| (address(host), format!("rack{}", host % racks))).collect();
+        fleet.hosts.values_mut().for_each(|keeping| keeping.far = Some(Box::default()));
+        fleet.run(2 * HEARTBEAT);
+        fleet.site().build(None);
+        fleet.run(2 * HEARTBEAT);
+        fleet
+    }
+
+    fn told_by(&mut self, host: usize) -> &mut FarKeeping {
+        self.hosts.get_mut(&address(host)).unwrap().far.as_mut().unwrap()
+    }
+
+    /// Each bucket's keeper and spares.
+    fn copies(&mut self) -> Vec<Vec<String>> {
+        let table = self.table();
+        let of =
+            |bucket| table.first(bucket).into_iter().chain(table.spares(bucket)).map(String::from).collect();
+        (0..BUCKETS as u32).map(of).collect()
+    }
+
     fn add(&mut self, host: usize) {
         self.hosts.insert(address(host), Keeping { has_memory: true, ..Keeping::default() });
     }
@@ -45,9 +69,13 @@ impl Fleet {
             let mut sizes = BTreeMap::new();
             for address in &Vec::from_iter(self.hosts.keys().cloned()) {
                 let Some(table) = self.beat(address) else { continue };
-                let own = (0..self.extents).filter(|extent| table.first(*extent) == Some(address));
+                let is_spare = |extent: &u32| table.spares(*extent).any(|spare| spare == address);
+                let own = (0..self.extents).filter(|it| table.first(*it) == Some(address) || is_spare(it));
                 let keeping = self.hosts.get_mut(address).unwrap();
                 (keeping.buckets, keeping.epoch) = (Buckets::of(own), Some(table.epoch));
+                if let Some(far) = &mut keeping.far {
+                    far.spare_buckets = Buckets::of((0..self.extents).filter(is_spare));
+                }
                 let old = self.given.insert(address.clone(), table.clone());
                 self.sent_bytes +=
                     *sizes.entry((old.as_ref().map(|it| it.epoch), table.epoch)).or_insert_with(|| {
@@ -65,7 +93,8 @@ impl Fleet {
 
     /// The table, if it is new to the host.
     fn beat(&mut self, address: &str) -> Option<Arc<Keepers>> {
-        let (place, keeping) = (&Place::default(), &self.hosts[address]);
+        let place = &Place::new(None, self.racks.get(address).map(String::as_str)).unwrap();
+        let keeping = &self.hosts[address];
         self.tables.hear(self.now, place, address);
         let (table, _) = self.tables.news(&Catalog::default(), (place, address), "", keeping, None);
         table.filter(|table| keeping.epoch != Some(table.epoch))
@@ -151,11 +180,82 @@ fn a_site_that_was_cut_off_finds_its_table_as_it_left_it() {
 }
 
 #[test]
-fn one_keepers_extents_have_many_seconds() {
-    let table = Fleet::of(32, 0).table();
+fn one_keepers_extents_have_many_spares() {
+    let table = Fleet::far(32, 32).table();
     let own = (0..1024).filter(|extent| table.first(*extent) == Some(&address(0)));
-    let seconds = BTreeSet::from_iter(own.map(|extent| table.second(extent).unwrap()));
+    let seconds = BTreeSet::from_iter(own.map(|extent| table.spares(extent).next().unwrap()));
     assert!(seconds.len() >= 16 && !seconds.contains(address(0).as_str()), "{seconds:?}");
+}
+
+#[test]
+fn copies_are_in_different_racks_and_outlast_any_half_of_the_hosts() {
+    let mut fleet = Fleet::far(32, 4);
+    let copies = fleet.copies();
+    let racks = |hosts: &Vec<String>| BTreeSet::from_iter(hosts.iter().map(|host| &fleet.racks[host])).len();
+    assert!(copies.iter().all(|hosts| racks(hosts) >= 2));
+    assert!(copies.iter().filter(|hosts| racks(hosts) < 3).count() < BUCKETS / 50);
+    let lost = |half: u64| {
+        let mut hosts = Vec::from_iter((0..32).map(address));
+        hosts.sort_by_key(|host| reshard_base::checksum(format!("{half} {host}").as_bytes()));
+        copies.iter().filter(|copies| copies.iter().all(|host| hosts[..16].contains(host))).count()
+    };
+    let most = (0..100).map(lost).max().unwrap();
+    assert!(most < BUCKETS / 5, "{most}");
+}
+
+#[test]
+fn the_buckets_of_a_keeper_that_is_slow_or_has_restarted_go_to_their_spares() {
+    for is_slow in [true, false] {
+        let mut fleet = Fleet::far(16, 16);
+        let before = fleet.copies();
+        match is_slow {
+            true => fleet.told_by(1).slow.push(address(0)),
+            false => fleet.add(0),
+        }
+        fleet.run(HEARTBEAT);
+        for (before, after) in before.iter().zip(fleet.copies()) {
+            let heirs = if before[0] == address(0) { &before[1..] } else { &before[..1] };
+            assert!(
+                heirs.contains(&after[0]) && !(is_slow && after.contains(&address(0))),
+                "{before:?} {after:?}"
+            );
+        }
+        fleet.run(reshard_base::timing::SLOW_KEEPER_RESTS + KEEPERS_LEVEL_EVERY);
+        assert_eq!(fleet.most_extents(1024), 64);
+    }
+}
+
+#[test]
+fn at_most_a_quarter_of_the_keepers_are_passed_over() {
+    let mut fleet = Fleet::far(8, 8);
+    fleet.told_by(7).slow.extend((0..7).map(address));
+    fleet.run(HEARTBEAT);
+    assert_eq!(BTreeSet::from_iter(fleet.keepers(1024)).len(), 6);
+}
+
+#[test]
+fn a_new_leader_gives_no_spare_its_keepers_bucket() {
+    let mut fleet = Fleet::far(32, 4);
+    let before = fleet.copies();
+    fleet.tables = Tables::default();
+    fleet.run(2 * ROSTERS_SETTLE);
+    assert_eq!(fleet.copies(), before);
+}
+
+#[test]
+fn a_base_counts_until_its_last_host_has_moved_on_or_is_gone() {
+    let (mut fleet, base) = (Fleet::far(3, 1), |sequence| PublishId { group: 1, sequence });
+    let mut bases_after = |change: &dyn Fn(&mut Fleet)| {
+        change(&mut fleet);
+        fleet.run(2 * NODE_DEAD_AFTER);
+        Vec::from_iter(fleet.tables.far_bases("").map(|base| base.sequence))
+    };
+    assert_eq!(
+        bases_after(&|fleet| (0..2).for_each(|host| fleet.told_by(host).bases = [base(1)].into())),
+        [1]
+    );
+    assert_eq!(bases_after(&|fleet| fleet.told_by(0).bases = [base(9)].into()), [1, 9]);
+    assert_eq!(bases_after(&|fleet| _ = fleet.hosts.remove(&address(1))), [9]);
 }
 
 #[test]

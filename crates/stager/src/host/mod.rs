@@ -171,10 +171,11 @@ impl Stager {
     /// What this host keeps, by model. It first drops the models that nobody here has read for long.
     fn keeping(&self) -> BTreeMap<String, Keeping> {
         let models = self.models().into_iter().filter(|(_, model)| model.views.lock().readers() > 0);
-        let (read, mut reports) = (Vec::from_iter(models.map(|(name, _)| name)), BTreeMap::new());
+        let (read, mut reports) = (BTreeMap::from_iter(models), BTreeMap::new());
         self.keeps.lock().retain(|name, keep| {
-            let takes_part = keep.takes_part(read.contains(name));
-            reports.extend(takes_part.then(|| (name.clone(), keep.report())));
+            let takes_part = keep.takes_part(read.contains_key(name));
+            let bases = || read.get(name).map(|model| model.views.lock().bases()).unwrap_or_default();
+            reports.extend(takes_part.then(|| (name.clone(), keep.report(bases))));
             takes_part || Arc::strong_count(keep) > 1
         });
         reports

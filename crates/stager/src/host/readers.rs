@@ -278,6 +278,7 @@ impl Stager {
             self.views_changed.notify_one();
         }
         model.views.lock().note_asking(waiter, lag);
+        model.views.lock().note_coming(waiter.view, resolved.version.publish);
         let settled = async {
             let layout = model.stages.layout(resolved.version.layout).await?;
             for _ in 0..MAX_SETTLES {

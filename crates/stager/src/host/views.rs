@@ -3,7 +3,10 @@
 //! Readers that stand in the same place share a transfer, which begins when the first of them asks. Any other reader
 //! pulls for itself, so that none makes the host pull what its neighbour doesn't want.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use reshard_base::Hash;
 use reshard_plan::Demand;
@@ -32,6 +35,8 @@ struct View {
     standings: Vec<Standing>,
     /// The publish that was staged for it although it had never asked for one. That is guessed only once.
     guessed_for: Option<PublishId>,
+    /// The publish that was last begun to be staged for it.
+    coming: Option<PublishId>,
 }
 
 #[derive(Default)]
@@ -47,7 +52,7 @@ impl Views {
     pub fn add(&mut self, demand: Demand) -> u64 {
         let view = self.views.entry(demand.hash()).or_insert_with(|| {
             (self.union, self.added) = (None, Some(Instant::now()));
-            View { demand, readers: 0, standings: Vec::new(), guessed_for: None }
+            View { demand, readers: 0, standings: Vec::new(), guessed_for: None, coming: None }
         });
         view.readers += 1;
         self.opened += 1;
@@ -103,6 +108,18 @@ impl Views {
         if basis.is_some() || !view.standings.is_empty() {
             view.stand(basis, Standing { basis, lag });
         }
+    }
+
+    /// Notes a reader for which a publish is being staged.
+    pub fn note_coming(&mut self, view: Hash, publish: PublishId) {
+        self.views.entry(view).and_modify(|view| view.coming = Some(publish));
+    }
+
+    /// The publishes from which readers will want patches.
+    pub fn bases(&self) -> BTreeSet<PublishId> {
+        let standings = self.views.values().flat_map(|view| &view.standings);
+        let coming = self.views.values().filter_map(|view| view.coming);
+        standings.filter_map(|standing| Some(standing.basis?.publish)).chain(coming).collect()
     }
 
     /// Notes a reader that has been given a version, which will probably be its next base.

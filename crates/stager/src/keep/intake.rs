@@ -160,7 +160,7 @@ impl Keep {
             }
             Uncut::Whole(whole) if State::of(whole.seal()) != job.state() => return Err(unexpected_answer()),
             Uncut::Whole(whole) if goal.base.is_none() || room.fits_deltas(bytes) => {
-                let others = if self.is_far(extent) { EARLIER_BASES } else { 0 };
+                let others = if self.is_far(extent) && self.keeps(extent.index) { EARLIER_BASES } else { 0 };
                 kept.chain.lock().add_base(Base::new(room, whole), others);
             }
             Uncut::Deltas(..) | Uncut::Whole(_) => {}

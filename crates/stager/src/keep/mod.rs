@@ -16,7 +16,10 @@ mod wanted;
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
-    sync::{Arc, atomic::AtomicU64},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use chain::{Base, Chain};
@@ -32,7 +35,7 @@ use reshard_source::{Resident, Workshop};
 use reshard_wire::{
     ExtentId, Located, Manifest, PublishId,
     chain::State,
-    message::{Buckets, Goal, KeeperNews, Keepers, Keeping},
+    message::{Buckets, FarKeeping, Goal, KeeperNews, Keepers, Keeping},
 };
 pub use room::Room;
 use tokio::{
@@ -150,6 +153,8 @@ pub(crate) struct Keep {
     upkeep: watch::Sender<()>,
     /// The keepers that this host's last transfer has found sick.
     pub sick: Mutex<Vec<String>>,
+    /// Whether this host has read from stores at another site.
+    has_far_stores: AtomicBool,
 }
 
 impl Keep {
@@ -171,6 +176,7 @@ impl Keep {
             profiles_since: Instant::now().into(),
             table_changed: Notify::new(),
             sick: Mutex::default(),
+            has_far_stores: AtomicBool::new(false),
             workshop,
             room,
             table,
@@ -183,6 +189,7 @@ impl Keep {
             read_whole,
             upkeep,
         });
+        keep.room.add(&keep);
         session.environment.spawn(upkeep::run(Arc::downgrade(&keep), keep.upkeep.subscribe()));
         keep
     }
@@ -194,6 +201,7 @@ impl Keep {
     /// Waits a moment for the first table. Without it, a host that has just come would ask the stores for everything.
     pub async fn await_table(&self, manifest: &Manifest) {
         let is_far = manifest.stores.iter().any(|store| self.session.is_far_from(&store.place));
+        self.has_far_stores.fetch_or(is_far, Relaxed);
         self.await_table_for(if is_far { KEEPERS_KNOWN_WITHIN } else { SOURCE_LATE_AT_LEAST }).await;
     }
 
@@ -201,15 +209,21 @@ impl Keep {
         _ = tokio::time::timeout(longest, self.table.subscribe().wait_for(|table| table.epoch != 0)).await;
     }
 
-    /// What the leader is told.
-    pub fn report(&self) -> Keeping {
+    /// What the leader is told. `bases` gives the publishes that this host's readers have, or are loading.
+    pub fn report(&self, bases: impl FnOnce() -> BTreeSet<PublishId>) -> Keeping {
         let (mut publishes, mut extents): (BTreeSet<_>, Vec<_>) = self.forwarded.list().into_iter().unzip();
         for (extent, kept) in self.all() {
             let chain = kept.chain.lock();
             publishes.extend(chain.states().map(|state| state.id.publish));
             extents.extend((!chain.is_empty() || kept.basing.try_lock().is_err()).then_some(extent));
         }
+        let far = || FarKeeping {
+            spare_buckets: Buckets::of(extents.iter().copied().filter(|extent| !self.keeps(*extent))),
+            bases: bases(),
+            slow: self.sick.lock().clone(),
+        };
         Keeping {
+            far: self.has_far_stores.load(Relaxed).then(far).map(Box::new),
             has_memory: self.room.exists(),
             buckets: Buckets::of(extents),
             publishes: publishes.into_iter().collect(),
@@ -303,18 +317,18 @@ impl Keep {
         self.table().first(extent) == Some(&self.me)
     }
 
-    /// Whether this host is an extent's keeper, or the second of a small site.
+    /// Whether this host is an extent's keeper, or one of its spares.
     fn should_have(&self, table: &Keepers, extent: u32, is_far: bool) -> bool {
-        let is_second = || is_far && table.are_few() && table.second(extent) == Some(&self.me);
-        table.serve(is_far) && (table.first(extent) == Some(&self.me) || is_second())
+        let is_spare = || is_far && table.spares(extent).any(|spare| spare == self.me);
+        table.serve(is_far) && (table.first(extent) == Some(&self.me) || is_spare())
     }
 
-    /// The other hosts that may have an extent which this one lacks. At a small site any of them may have been its second.
-    /// Its keeper isn't among them, since a second is asked because the keeper has failed.
-    fn neighbours<'a>(&self, table: &'a Keepers, extent: u32) -> Vec<&'a str> {
-        let may_have = |host: &&str| table.are_few() || table.former(extent) == Some(host);
-        let hosts = table.hosts.iter().map(String::as_str).filter(may_have);
-        hosts.filter(|host| *host != self.me && table.first(extent) != Some(host)).collect()
+    /// The other hosts that may have an extent which this one lacks. Its keeper isn't among them, since a spare is asked
+    /// because the keeper has failed. Spares have a version only some time after its keeper, so never one that is being synced.
+    fn neighbours<'a>(&self, table: &'a Keepers, extent: &Located) -> Vec<&'a str> {
+        let former = table.former(extent.index);
+        let spares = table.spares(extent.index).filter(|spare| extent.is_delta && Some(*spare) != former);
+        former.into_iter().chain(spares).filter(|host| *host != self.me).collect()
     }
 
     fn drop_damaged(&self, job: &Job, error: &Error) {

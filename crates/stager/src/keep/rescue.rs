@@ -57,8 +57,11 @@ impl Survivors {
     /// One extent, checked against its committed digest. Stores are trusted more than keepers, so they come first.
     pub async fn extent(&self, index: u32) -> Result<Memory> {
         let extent = &self.extents[index as usize];
-        let keepers = self.tables.iter().flat_map(|it| [it.first(index), it.second(index), it.former(index)]);
-        let keepers = keepers.flatten().map(|keeper| Source::optional(Tier::Keeper, keeper));
+        let keepers = self
+            .tables
+            .iter()
+            .flat_map(|it| it.first(index).into_iter().chain(it.spares(index)).chain(it.former(index)));
+        let keepers = keepers.map(|keeper| Source::optional(Tier::Keeper, keeper));
         let sources = Vec::from_iter(extent.addresses().map(Source::store).chain(keepers));
         let order = Order { extent: extent.clone(), form: Form::Uncut };
         let mut fetch = Fetch::parcel(&self.session, &self.goal, &order, sources).with_record(&self.record);

@@ -1,15 +1,18 @@
 //! The memory and the processor time that a node spends on keeping, for all its models.
 
 use std::sync::{
-    Arc,
+    Arc, Weak,
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
+use parking_lot::Mutex;
 use reshard_base::timing::CUTS_LAST;
 use reshard_memory::{Budget, Pool};
 use reshard_session::Environment;
 use reshard_source::Traffic;
 use tokio::{sync::Semaphore, time::Instant};
+
+use super::Keep;
 
 /// By default it may take one part in this many of the limit on staging, beside that.
 const SHARE_OF_STAGING: u64 = 4;
@@ -26,9 +29,13 @@ pub struct Room {
     /// Only tells what the host can spare.
     staging: Arc<Budget>,
     works: Arc<Semaphore>,
+    /// All that share it.
+    keeps: Mutex<Vec<Weak<Keep>>>,
     pub(super) pool: Arc<Pool>,
     /// When this host last pulled or served a parcel.
     pub(crate) traffic: Traffic,
+    /// When it last pulled patches.
+    pub(crate) patching: Traffic,
     /// The bytes of extents, deltas and parcels that it has fetched.
     pub fetched_bytes: AtomicU64,
     /// The microseconds spent on rebuilding and checking extents.
@@ -52,12 +59,24 @@ impl Room {
             limit: limit.unwrap_or(staging.limit() / SHARE_OF_STAGING),
             works: Semaphore::new(WORKS_AT_ONCE).into(),
             pool: Pool::new(Budget::new("a keeper's memory", u64::MAX), false),
+            keeps: Mutex::default(),
             used,
             staging,
             traffic,
+            patching: Traffic::default(),
             fetched_bytes,
             busy_us,
         })
+    }
+
+    pub(super) fn add(&self, keep: &Arc<Keep>) {
+        let mut keeps = self.keeps.lock();
+        keeps.retain(|other| other.strong_count() > 0);
+        keeps.push(Arc::downgrade(keep));
+    }
+
+    pub(super) fn keeps(&self) -> Vec<Arc<Keep>> {
+        self.keeps.lock().iter().filter_map(Weak::upgrade).collect()
     }
 
     /// The bytes that are kept.

@@ -79,7 +79,7 @@ impl Keep {
         if let Some(keeper) = table.first(index).filter(|keeper| *keeper != self.me)
             && !is_passed_on
             && self.is_far(&job.extent)
-            && table.second(index) != Some(&self.me)
+            && table.spares(index).all(|spare| spare != self.me)
             && job.kept.chain.lock().recipe(job.state()).is_none()
             && let Ok(parcel) = self.pass_on(keeper, &job, &form).await
         {
@@ -142,7 +142,8 @@ impl Keep {
                 drop(job.kept.crossing.lock().await);
                 let whole = self.rebuilt(job).await.ok_or(Miss::Declined)?;
                 self.check(job, &whole, all).await?;
-                Ok(Parcel::pooled(Head::Extent(whole.bytes.seal().clone()), whole.bytes.clone()))
+                Ok(Parcel::pooled(Head::Extent(whole.bytes.seal().clone()), whole.bytes.clone())
+                    .yielding(is_far))
             }
             Form::Packed(_, gather) => {
                 gather.check(job.len())?;
@@ -248,7 +249,7 @@ impl Keep {
             // Without its delta, the extent's base would be of no more use.
             self.forwarded.trim(|publish| publish < job.goal.publish);
         }
-        self.make_room(fits).then_some(()).ok_or(Miss::Declined)?;
+        self.make_room_for_own(fits).then_some(()).ok_or(Miss::Declined)?;
         let gap = kept.chain.lock().gap(base, job.state());
         if gap != wanted {
             self.fetch_from_stores(&job.between(Some(gap.0), gap.1), false).await;
@@ -281,7 +282,7 @@ impl Keep {
             let (table, order) = (self.table(), job.order());
             // A sync waits for this, and a sick neighbour would be slow even to say that it lacks the extent.
             let sick = self.sick.lock().clone();
-            let neighbours = self.neighbours(&table, job.extent.index).into_iter();
+            let neighbours = self.neighbours(&table, &job.extent).into_iter();
             let neighbours = neighbours.filter(|host| !sick.iter().any(|sick| sick == host));
             let neighbours =
                 Vec::from_iter(neighbours.map(|address| Source::optional(Tier::Keeper, address)));
@@ -294,6 +295,10 @@ impl Keep {
                 }
             }
             if !is_here() {
+                // Only a joiner wants a sparse version whole, and a sync needs the same link.
+                if job.extent.is_delta {
+                    self.room.patching.give_way().await;
+                }
                 let _crossing = job.kept.crossing.lock().await;
                 self.fetch_from_stores(&job, true).await;
             }

@@ -6,7 +6,7 @@ use reshard_base::timing::{KEEPER_LINGERS, KEEPERS_LEVEL_EVERY};
 use reshard_wire::{PublishId, message::KeeperNews};
 use tokio::time::Instant;
 
-use super::{Job, Keep, chain::Chain, room::Charge};
+use super::{Job, Keep, Kept, chain::Chain, room::Charge};
 
 /// How often it looks for what is idle.
 const TRIM_EVERY: Duration = Duration::from_secs(2);
@@ -42,7 +42,7 @@ impl Keep {
             self.extents.lock().clear();
             self.forwarded.trim(|_| true);
         }
-        !self.report().publishes.is_empty()
+        !self.report(Default::default).publishes.is_empty()
     }
 
     /// A publish that is `gone` stays only as long as the `newest` version may rest on it, as it does on a store.
@@ -77,7 +77,7 @@ impl Keep {
         if is_fold_due {
             self.upkeep.send_replace(());
         }
-        if !self.make_room(|| !self.room.is_short()) {
+        if !self.make_room_for_own(|| !self.room.is_short()) {
             // The host shows the memory as free only later, so half goes now, and the rest if that wasn't enough.
             let half = self.room.used() / 2;
             let surplus = self.all().into_iter().take_while(|_| self.room.used() > half);
@@ -86,12 +86,27 @@ impl Keep {
     }
 
     /// Drops what only saves time until there is `enough` room, and tells whether there is.
-    pub(super) fn make_room(&self, enough: impl Fn() -> bool) -> bool {
+    fn make_room(&self, enough: impl Fn() -> bool) -> bool {
         if enough() {
             return true;
         }
         let idle = self.all().into_iter().filter(|(_, kept)| Arc::strong_count(kept) == 2);
         idle.for_each(|(_, kept)| kept.chain.lock().trim(|_| true, true));
+        enough()
+    }
+
+    /// [`Self::make_room`] for what this host is the keeper of. The spare copies of any model give way to that.
+    pub(super) fn make_room_for_own(&self, enough: impl Fn() -> bool) -> bool {
+        if self.make_room(&enough) {
+            return true;
+        }
+        for keep in self.room.keeps() {
+            let is_idle_spare = |(extent, kept): &(u32, Arc<Kept>)| {
+                Arc::strong_count(kept) == 2 && *kept.is_far.lock() && !keep.keeps(*extent)
+            };
+            let spares = keep.all().into_iter().filter(is_idle_spare).take_while(|_| !enough());
+            spares.for_each(|(_, kept)| *kept.chain.lock() = Chain::default());
+        }
         enough()
     }
 
@@ -101,6 +116,8 @@ impl Keep {
         if !fits() && job.kept.chain.lock().states().all(|state| state <= job.state()) {
             job.kept.chain.lock().drop_bases();
         }
-        self.make_room(fits).then(|| self.room.charge(job.len()))
+        let has_room =
+            if self.keeps(job.extent.index) { self.make_room_for_own(fits) } else { self.make_room(fits) };
+        has_room.then(|| self.room.charge(job.len()))
     }
 }

@@ -87,7 +87,7 @@ impl Round {
         }
     }
 
-    /// The extents of the newest version that this host should have.
+    /// The extents of the newest version that this host should have, its own first.
     fn jobs(&self) -> Vec<Job> {
         let Self { keep, table, .. } = self;
         let Some(newest) = keep.newest.lock().clone().filter(|it| !keep.is_gone(it.goal.publish)) else {
@@ -97,7 +97,11 @@ impl Round {
             .manifest
             .located()
             .filter(|extent| keep.should_have(table, extent.index, keep.is_far(extent)));
-        own.map(|extent| keep.job(&newest.goal, &newest.layout, extent.into())).collect()
+        let mut jobs =
+            Vec::from_iter(own.map(|extent| keep.job(&newest.goal, &newest.layout, extent.into())));
+        // If the room doesn't do for all, second copies come before third ones.
+        jobs.sort_by_cached_key(|job| table.spares(job.extent.index).position(|spare| spare == keep.me));
+        jobs
     }
 
     /// Nothing crosses between sites that no reader has asked for.
@@ -105,7 +109,7 @@ impl Round {
         let (Self { keep, table, .. }, index) = (self, job.extent.index);
         let owner = job.kept.owner.lock().clone().filter(|_| job.goal.base.is_some());
         let mut keepers = Vec::from_iter(table.first(index).filter(|first| *first != keep.me));
-        keepers.extend(keep.neighbours(table, index));
+        keepers.extend(keep.neighbours(table, &job.extent));
         keepers.retain(|keeper| keep.is_far(&job.extent) || table.former(index) == Some(keeper));
         let may_ask_stores = may_ask_stores && !keep.is_far(&job.extent);
         let is_near = |address: &&str| {

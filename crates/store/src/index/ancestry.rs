@@ -12,6 +12,7 @@ use std::{
 use reshard_wire::{
     ExtentId, PublishId,
     chain::{Ancestor, Condition, State},
+    sizing::{DELTAS_KEPT_FOR_READERS, MAX_DELTAS_FOR_FAR_SITES},
 };
 
 use super::Index;
@@ -20,10 +21,7 @@ use crate::{
     copy::ExtentCopy,
 };
 
-/// How many deltas stay behind an open group's newest state, even if a base has replaced them, for readers that skip.
-const DELTAS_KEPT_FOR_READERS: usize = 24;
-/// The most states that are described to a peer at once, or sent to a reader as deltas. A chain of an earlier release
-/// may be longer.
+/// The most states that are described to a peer at once. A chain of an earlier release may be longer.
 const MAX_ANCESTORS: usize = 2 * MAX_CHAIN_LENGTH;
 
 /// Keeps an extent's chain from being freed, until it is dropped.
@@ -85,7 +83,9 @@ impl Index {
             return (deltas.first()?.parent() == Some(state)).then(|| deltas.into_iter().rev().collect());
         }
         let mut deltas = Vec::new();
-        for state in self.ancestors(state).take(MAX_ANCESTORS).take_while(|state| state.id.publish >= base) {
+        for state in
+            self.ancestors(state).take(MAX_DELTAS_FOR_FAR_SITES + 1).take_while(|it| it.id.publish >= base)
+        {
             if state.id.publish == base {
                 deltas.reverse();
                 return Some(deltas);
@@ -263,23 +263,41 @@ impl Index {
         self.is_tight
     }
 
+    /// The deltas behind each newest state that readers which skip may ask for, even if a base has replaced them.
     fn recent_deltas(&self) -> BTreeSet<ExtentId> {
         let (mut recent, mut superseded) = (BTreeSet::new(), BTreeSet::new());
-        for newest in self.listed().rev().filter(|id| self.open_groups.contains(&id.publish.group)) {
+        let is_open = |id: &ExtentId| self.open_groups.contains(&id.publish.group);
+        let oldest_base = self.far_bases.first().copied().filter(|_| !self.is_tight);
+        for newest in self.listed().rev().filter(|id| is_open(id) || oldest_base.is_some()) {
             superseded.extend(self.deltas.get(&newest).and_then(|delta| Some(delta.parent()?.id)));
             if !recent.contains(&newest) && !superseded.contains(&newest) {
-                let deltas = successors(self.deltas.get(&newest), |delta| self.delta(delta.parent()?));
-                // Deltas that add up to more than their extent save no reader anything.
-                let mut bytes = 0;
-                let worth_keeping = deltas.take_while(|delta| {
-                    let is_newest = bytes == 0;
-                    bytes += delta.link.as_ref().map_or(0, |link| link.len.max(1));
-                    is_newest || !self.is_tight && bytes <= delta.seal.len
-                });
-                recent.extend(worth_keeping.take(DELTAS_KEPT_FOR_READERS).map(|delta| delta.seal.id));
+                let usual = if is_open(&newest) { DELTAS_KEPT_FOR_READERS } else { 0 };
+                let (mut deltas, mut count) = (Vec::new(), usual);
+                for (place, delta) in self.worth_keeping(newest).enumerate().take(MAX_DELTAS_FOR_FAR_SITES) {
+                    let from = delta.parent().map(|parent| parent.id.publish);
+                    if place >= usual && oldest_base.is_none_or(|oldest| from < Some(oldest)) {
+                        break;
+                    }
+                    deltas.push(delta.seal.id);
+                    // Those that stop short of a base are of no use to it.
+                    if from.is_some_and(|from| self.far_bases.contains(&from)) {
+                        count = count.max(deltas.len());
+                    }
+                }
+                recent.extend(deltas.into_iter().take(count));
             }
         }
         recent
+    }
+
+    /// The deltas that lead to an extent, newest first. Those that add up to more than it save no reader anything.
+    fn worth_keeping(&self, newest: ExtentId) -> impl Iterator<Item = &Arc<ExtentCopy>> {
+        let mut bytes = 0;
+        successors(self.deltas.get(&newest), |delta| self.delta(delta.parent()?)).take_while(move |delta| {
+            let is_newest = bytes == 0;
+            bytes += delta.link.as_ref().map_or(0, |link| link.len.max(1));
+            is_newest || !self.is_tight && bytes <= delta.seal.len
+        })
     }
 
     /// Whether the extent needs no ancestor. A whole file that isn't checked may be a compaction that a crash tore.

@@ -355,7 +355,7 @@ impl<S: Sink> Puller<S> {
         self.waiters.remove(&parcel);
         self.stuck_since.remove(&parcel);
         if let Reach::Peers(peers) = &self.transfer.reach {
-            peers.note_arrival();
+            peers.note_arrival(&self.transfer);
         }
         self.scheduler.arrived(now, request, parcel, bytes);
         if has_crossed_link {

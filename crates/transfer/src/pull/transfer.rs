@@ -84,7 +84,7 @@ pub trait Neighbours: Send + Sync {
     fn note_located(&self, transfer: &Transfer, routes: &Routes, extents: Vec<Sighted>);
 
     /// Notes that a parcel has come.
-    fn note_arrival(&self);
+    fn note_arrival(&self, transfer: &Transfer);
 
     /// Notes how a transfer that is complete has gone.
     fn note_complete(&self, time: PullTime, hindsight: Option<Hindsight>);

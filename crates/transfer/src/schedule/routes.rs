@@ -218,8 +218,9 @@ impl Routes {
         let keeper = self.keepers.first(extent.index);
         let is_fit = |host: &&str| place_of(&self.roster, host).is_none_or(|member| self.is_fit(&member));
         if self.only_keepers_cross(extent) {
-            // Even one that is marked slow comes first. The second would fetch again what the first has.
-            return [keeper, self.keepers.second(extent.index)].map(|host| Some((Tier::Keeper, host?)));
+            // Even one that is marked slow comes first. A spare would fetch again what the first has.
+            return [keeper, self.keepers.spares(extent.index).next()]
+                .map(|host| Some((Tier::Keeper, host?)));
         }
         let ownership = self.ownership(extent);
         let [first, second] =
@@ -290,6 +291,9 @@ impl Routes {
             first.insert(if is_near { 0 } else { first.len() }, cutter);
         }
         first.extend(second);
+        let more_spares =
+            self.keepers.spares(extent.index).skip(1).filter(|_| self.only_keepers_cross(extent));
+        first.extend(more_spares.map(|spare| (Tier::Keeper, spare)));
         let stores = extent.addresses_for(self.has_base).map(|holder| (Tier::Store, holder));
         first.into_iter().chain(stores).chain(last)
     }

@@ -531,6 +531,12 @@ pub struct Guidance {
     /// The writer groups in its inventory that may publish again.
     #[serde(default, skip_serializing_if = "is_default")]
     pub open_groups: BTreeSet<u64>,
+    /// For a store: the publishes of its models that readers at far sites have, or are loading.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub far_bases: BTreeSet<PublishId>,
+    /// The leader is so new that it may not have heard of all of them.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub lacks_far_bases: bool,
     /// The rosters that have changed, by the keys of the node's readings.
     #[serde(rename = "new_rosters", default, skip_serializing_if = "is_default")]
     pub rosters: BTreeMap<RosterKey, Update<Roster, RosterChanges>>,

@@ -1,17 +1,18 @@
 //! How the reader hosts of one site learn which of them keeps each extent. See `journal/keepers.md`.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
-use reshard_base::{Hash, checksum, encode};
+use reshard_base::{Hash, checksum, wire::is_default};
 use serde::{Deserialize, Serialize};
 
+use super::Spares;
 use crate::PublishId;
 
 /// Extents are dealt to keepers in this many buckets, so that a table fits every layout.
 pub const BUCKETS: usize = 1024;
 /// At a site that has stores, fewer hosts than this keep nothing. Each would hold much of the model, to spare the stores little.
 const MIN_KEEPERS_BESIDE_STORES: usize = 4;
-/// With fewer keepers than this, losing one would make over a tenth of the model cross again.
-const SMALL_SITE_UNDER: usize = 10;
 
 /// The bucket of an extent.
 pub fn bucket_of(extent: u32) -> usize {
@@ -51,6 +52,21 @@ pub struct Keeping {
     pub publishes: Vec<PublishId>,
     /// The epoch of the table that it has.
     pub epoch: Option<u64>,
+    /// Only if it reads from stores at another site.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub far: Option<Box<FarKeeping>>,
+}
+
+/// What a host behind a link between sites tells besides.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FarKeeping {
+    /// Those of its buckets that have another keeper.
+    pub spare_buckets: Buckets,
+    /// The publishes that its readers have, or are loading. Stores keep the deltas that lead on from them.
+    pub bases: BTreeSet<PublishId>,
+    /// The keepers that it has left in its last transfer, for spares that were quicker.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub slow: Vec<String>,
 }
 
 /// The leader's answer to a [`Keeping`].
@@ -79,6 +95,9 @@ pub struct Keepers {
     pub firsts: Bytes,
     /// For each bucket, the place of the host that kept it before and may still have it, or else of its keeper.
     pub formers: Bytes,
+    /// At a far site, what each bucket's spare keepers follow from.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub spares: Option<Spares>,
     /// The [profile](super::Interest::profile) of each distinct demand at the site, unless they are too many to list.
     pub profiles: Option<Vec<Option<(Hash, Bytes)>>>,
 }
@@ -95,11 +114,6 @@ impl Keepers {
         self.hosts.len() >= if is_far { 1 } else { MIN_KEEPERS_BESIDE_STORES }
     }
 
-    /// Whether the second of each far extent keeps a copy too.
-    pub fn are_few(&self) -> bool {
-        self.hosts.len() < SMALL_SITE_UNDER
-    }
-
     /// An extent's keeper.
     pub fn first(&self, extent: u32) -> Option<&str> {
         self.host(&self.firsts, extent)
@@ -110,12 +124,10 @@ impl Keepers {
         self.host(&self.formers, extent).filter(|former| Some(*former) != self.first(extent))
     }
 
-    /// Who is asked if the keeper fails. It is chosen by rendezvous hashing, so it rarely changes with the table.
-    pub fn second(&self, extent: u32) -> Option<&str> {
-        let first = self.first(extent)?;
-        let factor = checksum(&encode(&(bucket_of(extent) as u64))) | 1;
-        let others = self.hosts.iter().map(String::as_str).filter(|host| *host != first);
-        others.max_by_key(|host| checksum(host.as_bytes()).wrapping_mul(factor))
+    /// The hosts that keep a spare copy of the extent, and are asked in turn if its keeper fails.
+    pub fn spares(&self, extent: u32) -> impl Iterator<Item = &str> {
+        let places = self.spares.iter().flat_map(move |spares| spares.of(self, bucket_of(extent)));
+        places.map(|place| self.hosts[place].as_str())
     }
 
     fn host(&self, places: &[u8], extent: u32) -> Option<&str> {

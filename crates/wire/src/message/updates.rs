@@ -8,7 +8,7 @@ use bytes::Bytes;
 use reshard_base::{Hash, wire::is_default};
 use serde::{Deserialize, Serialize};
 
-use super::{BUCKETS, Keepers, Roster};
+use super::{BUCKETS, Keepers, Roster, Spares};
 
 /// What a host has a copy of, and is told the changes to.
 pub trait Revised: Sized {
@@ -101,6 +101,9 @@ pub struct KeeperChanges {
     /// Four bytes for each bucket with other hosts: its number, and the new places of its keeper and its former keeper.
     #[serde(default, skip_serializing_if = "is_default")]
     pub moves: Bytes,
+    /// The new table's.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub spares: Option<Spares>,
     /// Whether the profiles are as they were.
     pub has_same_profiles: bool,
     /// The profiles otherwise.
@@ -142,6 +145,7 @@ impl Revised for Keepers {
             left,
             came: came.into_iter().cloned().collect(),
             moves: moves.flat_map(encode).collect(),
+            spares: self.spares.as_ref().map(Spares::afresh),
             has_same_profiles,
             profiles: if has_same_profiles { None } else { self.profiles.clone() },
         }
@@ -157,7 +161,14 @@ impl Revised for Keepers {
             (*firsts.get_mut(bucket)?, *formers.get_mut(bucket)?) = (first, former);
         }
         let profiles = if changes.has_same_profiles { self.profiles.clone() } else { changes.profiles };
-        let new = Self { epoch: 0, hosts, firsts: firsts.into(), formers: formers.into(), profiles };
+        let new = Self {
+            epoch: 0,
+            hosts,
+            firsts: firsts.into(),
+            formers: formers.into(),
+            spares: changes.spares,
+            profiles,
+        };
         Some(new.with_its_epoch()).filter(|new| new.epoch == changes.epoch)
     }
 }

@@ -6,6 +6,7 @@ use futures::future::join;
 use reshard_base::timing::{
     KEEPER_LINGERS, KEEPERS_KNOWN_WITHIN, KEEPERS_LEVEL_EVERY, OWNER_WAITS_FOR_READERS,
 };
+use reshard_wire::message::SPARES;
 
 use super::*;
 use crate::{Site, run_fleet};
@@ -296,7 +297,8 @@ fn newcomers_take_over_their_shares_from_the_old_keepers() {
             fleet.restart_and_read(10..20).await;
             assert_eq!(fleet.sent_during(sleep(5 * KEEPERS_LEVEL_EVERY)).await.models, 0.0);
             assert!((0..20).all(|host| fleet.node_of(host).product.stats().usage.keep_memory_bytes > 0));
-            assert!(kept_bytes() < fleet.plan.model_bytes() * 11 / 10, "{}", kept_bytes());
+            let copies = if fleet.plan.sites.is_empty() { 1 } else { 1 + SPARES as u64 };
+            assert!(kept_bytes() < copies * fleet.plan.model_bytes() * 11 / 10, "{}", kept_bytes());
             assert_eq!(fleet.sent_during(fleet.restart_and_read(0..4)).await.models, 0.0);
         });
     }

@@ -3,6 +3,8 @@
 #[cfg(test)]
 mod crowds;
 #[cfg(test)]
+mod far_faults;
+#[cfg(test)]
 mod keepers;
 #[cfg(test)]
 mod links;

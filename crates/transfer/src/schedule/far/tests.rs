@@ -164,9 +164,18 @@ fn a_keeper_that_waits_for_the_link_is_not_left_for_its_second() {
 fn the_last_keeper_is_left_and_sooner_the_next_time_until_it_keeps_up() {
     let first = pull_after(&Outcome::default(), &["a keeper"]);
     let next = pull_after(&first, &["a keeper"]);
-    assert!((1200..1400).contains(&first.ms) && next.ms < 450, "{first:?} {next:?}");
+    assert!((900..1100).contains(&first.ms) && next.ms < 450, "{first:?} {next:?}");
     let well = pull_after(&next, &[]);
     assert_eq!((well.parcels["a keeper"], well.hindsight), (2, Hindsight::default()));
+}
+
+#[test]
+fn two_slow_keepers_of_eight_are_left_together() {
+    let keepers =
+        ["a keeper", "b keeper", "c keeper", "d keeper", "e keeper", "f keeper", "g keeper", "h keeper"];
+    let route = |parcel| vec![keepers[parcel as usize % 8], "second keeper", "far0"];
+    let outcome = pull((16, MIB), route, |source, _| if source < "c" { 100_000 } else { 20 });
+    assert!(outcome.ms < 1100 && outcome.hindsight.sick == keepers[..2], "{outcome:?}");
 }
 
 #[test]
