@@ -59,6 +59,8 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [coding-on-thin-links](coding-on-thin-links.md) | Whole bytes cross between sites as four Huffman-coded planes. | A [vector code](coding-whole-bytes.md) has replaced them. |
 | [coding-whole-bytes](coding-whole-bytes.md) | A vector code for exponents shortens whole bytes on every link, and pays for itself. | |
 | [coding-on-disks](coding-on-disks.md) | A coded file's chunks lie at one stride, so parity, mending and spare files work as before. | |
+| [spare-keepers](spare-keepers.md) | A far site keeps three copies, and the leader gives a slow keeper's buckets to its spares. | |
+| [paused-node](paused-node.md) | A reader tells its paused node from a busy one by a short question. | |
 | [catching-up](catching-up.md) | A store merges deltas for a far site, and subtracts two states that no deltas join. | |
 | [takeover](takeover.md) | A host leaves a source only if that is far behind its peers. | |
 | [one-transfer-layer](one-transfer-layer.md) | One type carries each call, one search asks several sources, and one rule says who is late. The writer's round has no I/O. | |

@@ -20,5 +20,27 @@ A store knows no layouts, so it takes the lanes from the later state's own delta
 
 ## When retention has passed the site's version
 
-Stores keep a running trainer's last 24 deltas whatever the retention, and merging needs no base. Beyond that the site takes the version whole, unless its own is pinned or held.
+Stores keep a running trainer's last 24 deltas whatever the retention, and merging needs no base. Beyond that the site took the version whole, unless its own was pinned or held.
 I rejected holding each site's last version for it: a site that never returns would then keep disk at the trainer's.
+
+## A load that spans more than 24 versions
+
+That rule had a trap. A site whose whole read takes longer than 24 steps has lost its deltas when it ends, reads whole again, and so on for ever. A terabyte on 10 Gbit/s takes 22 steps of 30 s, and in bf16 it is 36.
+
+| Option | Why, or why not |
+|---|---|
+| A lease on the site's base | It keeps a whole version, which the site doesn't need, and a full disk would stop the trainer. |
+| Keepers fetch each delta during the load | The load gets longer by every delta, unmerged, and a site that is cut off gains nothing. Not built. |
+| Stores always keep a model's bytes of deltas | Every cluster would pay a share of disk for a case that few have. |
+| The site reports its oldest base | One reader that stays on an old version for good would keep a model's bytes in vain. |
+| **Far hosts report all their readers' bases, and a store keeps the deltas that lead from any of them** | Chosen. A base that is out of reach costs nothing. |
+
+A chain keeps at most its extent's bytes, and 512 files, since a frozen extent's empty deltas are files too. The leader passes on a site's 32 oldest bases. They are the same kind of deltas as the 24, so the rule that drops those for room drops these.
+
+| In the simulation, the second read of a far site, in models crossed | Before | Now |
+|---|---|---|
+| After 60 versions of 0.5% | 0.68, which is the whole model, coded | 0.08 |
+| After 200 versions of 0.1% | 0.68 | 0.07 |
+
+A new leader hasn't heard of all bases, so at first it said nothing of them for 8 s. A load that began in that time, with five versions a second, lost the deltas of three extents in eight. Now it names those that it knows, and stores add them to the ones that they have.
+A site that is cut off while the leader changes still loses its deltas, as does a loader whose node restarts.
