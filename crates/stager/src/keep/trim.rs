@@ -6,7 +6,7 @@ use reshard_base::timing::{KEEPER_LINGERS, KEEPERS_LEVEL_EVERY};
 use reshard_wire::{PublishId, message::KeeperNews};
 use tokio::time::Instant;
 
-use super::{Job, Keep, Kept, chain::Chain, room::Charge};
+use super::{Job, Keep, chain::Chain, room::Charge};
 
 /// How often it looks for what is idle.
 const TRIM_EVERY: Duration = Duration::from_secs(2);
@@ -101,10 +101,9 @@ impl Keep {
             return true;
         }
         for keep in self.room.keeps() {
-            let is_idle_spare = |(extent, kept): &(u32, Arc<Kept>)| {
-                Arc::strong_count(kept) == 2 && *kept.is_far.lock() && !keep.keeps(*extent)
-            };
-            let spares = keep.all().into_iter().filter(is_idle_spare).take_while(|_| !enough());
+            let spares =
+                keep.all().into_iter().filter(|(extent, kept)| *kept.is_far.lock() && !keep.keeps(*extent));
+            let spares = spares.take_while(|_| !enough());
             spares.for_each(|(_, kept)| *kept.chain.lock() = Chain::default());
         }
         enough()

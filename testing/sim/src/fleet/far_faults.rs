@@ -217,23 +217,25 @@ fn a_reader_goes_round_its_paused_node() {
     }
 }
 
-/// The node has most of the version when it stalls, and the reader would need 13 s for all of it.
+/// The node has most of the version when it stalls, and the reader would have to begin again.
 #[test]
 fn a_long_load_goes_back_to_a_node_that_has_only_stalled() {
-    let mut plan = Plan { link_bytes_per_s: Some(160_000), ..Plan::default() };
+    let mut plan = Plan { link_bytes_per_s: Some(100_000), ..Plan::default() };
     plan.add_hosts(None, 1, 1);
     run_fleet(plan, 0, async |fleet| {
         fleet.publish(1.0).await;
         fleet.join([0]).await;
-        let node = world().node(fleet.machine(0)).unwrap();
+        let (usual, node) =
+            (fleet.read([0], Selector::Latest).await[0], world().node(fleet.machine(0)).unwrap());
+        fleet.publish(1.0).await;
         let stall = async {
-            for (seconds, is_paused) in [(10, true), (3, false)] {
-                sleep(Duration::from_secs(seconds)).await;
+            for (after, is_paused) in [(usual * 3 / 4, true), (Duration::from_secs(3), false)] {
+                sleep(after).await;
                 node.process.set_paused(is_paused);
             }
         };
         let (times, ()) = join(fleet.read([0], Selector::Latest), stall).await;
-        println!("{times:?}");
-        crate::absences::check_time(times[0], Duration::from_secs(20), "the load");
+        println!("{times:?} against {usual:?}");
+        crate::absences::check_time(times[0], usual + Duration::from_secs(5), "the load");
     });
 }
