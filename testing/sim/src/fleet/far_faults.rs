@@ -174,21 +174,22 @@ fn two_far_keepers_limp_by_degrees_and_two_more_die() {
 fn spare_copies_give_way_to_a_keepers_own() {
     let site = Site { name: "far", bytes_per_s: None, round_trip: Duration::from_millis(40) };
     let mut plan = Plan { sites: vec![site], keep_memory: Some(1_050_000), ..Plan::default() };
-    plan.add_hosts(Some(0), 4, 1);
+    plan.add_hosts(Some(0), 5, 1);
+    plan.add_hosts(Some(0), 1, 2);
     run_fleet(plan, 0, async |fleet| {
         fleet.join(0..4).await;
         fleet.sync(1.0, 0..4).await;
         sleep(SETTLES).await;
         fleet.kill(3).await;
-        // What had no spare copy crosses for the first joiner, and is then kept.
-        for most in [0.25, 0.001] {
-            fleet.sync(0.02, 0..3).await;
+        // What had no spare copy crosses for the first joiner, and is then there for one with another layout.
+        for (joiner, expected) in [(4, 0.01..0.25), (5, 0.0..0.001)] {
             sleep(SETTLES).await;
             fleet.take_traffic();
-            fleet.join([0]).await;
-            fleet.read([0], Selector::Latest).await;
+            fleet.join([joiner]).await;
+            fleet.read([joiner], Selector::Latest).await;
             let models = fleet.models_crossed();
-            assert!(models < most, "{models} models have crossed");
+            assert!(expected.contains(&models), "{models} models have crossed");
+            fleet.kill(joiner).await;
         }
     });
 }
