@@ -174,7 +174,8 @@ fn two_far_keepers_limp_by_degrees_and_two_more_die() {
 fn spare_copies_give_way_to_a_keepers_own() {
     let site = Site { name: "far", bytes_per_s: None, round_trip: Duration::from_millis(40) };
     let mut plan = Plan { sites: vec![site], keep_memory: Some(1_050_000), ..Plan::default() };
-    plan.add_hosts(Some(0), 5, 1);
+    plan.add_hosts(Some(0), 4, 1);
+    plan.add_hosts(Some(0), 1, 3);
     plan.add_hosts(Some(0), 1, 2);
     run_fleet(plan, 0, async |fleet| {
         fleet.join(0..4).await;
