@@ -33,4 +33,7 @@ These are virtual seconds of one sync, with the node paused at five moments of i
 | Beside the stores, whole | 0.17 | 4.8 to 5.1 | 1.4 to 1.7 |
 | 20 ms away, 2% changed | 0.34 | 5.1 to 5.4 | 1.6 to 2.0 |
 
-A reader without its node knows no keepers, so at a far site its own cuts cross for as long as the node is paused.
+## At a far site
+
+A reader without its node knew no keepers, so its own cuts crossed the link. On real processes, killing one node of twelve made a change cross 1.38 times, of which about 0.25 was that one reader's.
+A reader now fetches the table from its node in the background, at gaps that double up to 30 s. For ten minutes it asks those keepers, without its own node, before the stores.

@@ -32,6 +32,6 @@ pub use patches::{ViewPatches, pull_fingerprints, pull_pieces};
 pub use reshard_transfer::pull::Tally;
 pub use spill::SpillFolder;
 pub use spilled::Spilled;
-pub use stages::{Need, Stagings};
+pub use stages::{KnownKeepers, Need, Stagings};
 pub use staging::{Loan, Staging, Want, check_order};
 pub use uncut::{Uncut, pull_uncut};

@@ -38,14 +38,26 @@ pub enum Need {
     Speculative,
 }
 
+/// A far site's keepers, as a reader has them from its node.
+#[derive(Clone)]
+pub struct KnownKeepers {
+    /// Their table.
+    pub table: Arc<reshard_wire::message::Keepers>,
+    /// The address of that node, which is away when they are needed.
+    pub own_node: String,
+    /// After this too many of them may have gone.
+    pub until: tokio::time::Instant,
+}
+
 /// The stagings of one model, in a node or in a reader of its own.
 pub struct Stagings {
     pub(super) session: Arc<Session>,
     pub(super) model: String,
     pub(super) pool: Arc<Pool>,
     spill: Option<Arc<SpillFolder>>,
-    /// Without them, all pulls go to stores.
+    /// Without them, all pulls go to the known keepers or to stores.
     pub(super) peers: Option<Arc<Peers>>,
+    known_keepers: Option<KnownKeepers>,
     stagings: Mutex<Vec<Arc<Staging>>>,
     /// Those that are damaged. They take room for as long as a reader has them on loan.
     condemned: Mutex<Vec<Weak<Staging>>>,
@@ -70,6 +82,7 @@ impl Stagings {
             pool,
             spill: None,
             peers: None,
+            known_keepers: None,
             stagings: Mutex::default(),
             condemned: Mutex::default(),
             plans: Recent::default(),
@@ -80,6 +93,11 @@ impl Stagings {
             news: Arc::default(),
             outlook: OnceLock::new(),
         }
+    }
+
+    /// Has them ask these keepers before the stores.
+    pub fn with_keepers(self, known_keepers: Option<KnownKeepers>) -> Self {
+        Self { known_keepers, ..self }
     }
 
     /// Makes them a node's. Demands that don't fit the pool's budget go to files in `spill`.
@@ -158,7 +176,10 @@ impl Stagings {
     /// Whom a transfer may ask, if its twins have `key`.
     pub(super) fn reach(&self, key: Hash, has_owners: bool) -> Reach {
         let of_transfer = |peers| Reach::Peers(Box::new(PeersOfTransfer { peers, key, has_owners }));
-        self.peers.clone().map_or(Reach::Stores(None), of_transfer)
+        let known = self.known_keepers.clone().filter(|known| tokio::time::Instant::now() < known.until);
+        let alone =
+            known.map_or(Reach::Stores(None), |known| Reach::Keepers(known.table, Some(known.own_node)));
+        self.peers.clone().map_or(alone, of_transfer)
     }
 
     /// The first staging that `wanted` accepts.

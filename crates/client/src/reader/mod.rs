@@ -21,6 +21,7 @@ mod by_node;
 mod decide;
 mod hold;
 mod jobs;
+mod last_keepers;
 mod last_read;
 mod load;
 mod mirror;

@@ -20,6 +20,7 @@ use super::{
     alone::Alone,
     by_node::ByNode,
     hold::Hold,
+    last_keepers::LastKeepers,
     patches::Draft,
     plans::{Bound, Wanted},
     registration::{Mappings, Registration},
@@ -55,6 +56,7 @@ pub(super) struct Source {
     registration: Registration,
     /// For reading without the node.
     own_stages: Mutex<Option<Arc<Stagings>>>,
+    last_keepers: LastKeepers,
     last_was_whole: AtomicBool,
     warned: AtomicBool,
 }
@@ -67,6 +69,7 @@ impl Source {
             mappings: Arc::default(),
             registration: Registration::default(),
             own_stages: Mutex::default(),
+            last_keepers: LastKeepers::default(),
             last_was_whole: AtomicBool::new(false),
             warned: AtomicBool::new(false),
         }
@@ -143,7 +146,7 @@ impl Source {
                 break resolved?;
             }
         };
-        let alone = Alone { store, wanted, stages: &store.own_stages(&wanted.model) };
+        let alone = Alone { store, wanted, stages: &self.new_own_stages() };
         let arrival = alone.pull((hold.id, selector), &resolved, &hold.bound, base.clone()).await?;
         Box::pin(self.complete((hold, selector), arrival)).await
     }
@@ -221,6 +224,10 @@ impl Source {
         tokio::time::timeout(patience, pull).await.ok().transpose()
     }
 
+    fn new_own_stages(&self) -> Stagings {
+        self.store.own_stages(&self.wanted.model).with_keepers(self.last_keepers.get())
+    }
+
     async fn resolve_again(&self, hold: &Hold) -> Result<Resolved> {
         self.session().resolve_same(&self.wanted.model, &hold.version, hold.id).await
     }
@@ -271,6 +278,7 @@ impl Source {
                     Ok(arrived) => {
                         self.warned.store(false, Relaxed);
                         *self.own_stages.lock() = None;
+                        self.last_keepers.refresh(store, &wanted.model);
                         return Ok(arrived);
                     }
                     Err(NodeError::Refused(error)) => return Err(error),
@@ -283,11 +291,8 @@ impl Source {
                 }
             }
             mappings.keep_only(&[]);
-            let stages = self
-                .own_stages
-                .lock()
-                .get_or_insert_with(|| Arc::new(store.own_stages(&wanted.model)))
-                .clone();
+            let stages =
+                self.own_stages.lock().get_or_insert_with(|| Arc::new(self.new_own_stages())).clone();
             let alone = Alone { store, wanted, stages: &stages };
             // A wait goes back to its node, so that the host takes the version once. A pull that has begun goes on, unless the
             // node has only stalled, and for the first time: it may have most of the version by now.

@@ -219,7 +219,7 @@ async fn pull_each<T>(
     };
     let orders = Arc::new(Orders { are_fingerprints, ..Orders::of_pieces(pieces) });
     let patching =
-        Patching::start(session, goal, &layout, orders.clone(), Reach::Keepers(keepers.into()), None);
+        Patching::start(session, goal, &layout, orders.clone(), Reach::Keepers(keepers.into(), None), None);
     tokio::select! {
         biased;
         filled = patching.fill(read, resolved) => filled?,

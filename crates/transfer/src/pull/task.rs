@@ -145,7 +145,7 @@ impl<S: Sink> Puller<S> {
                 self.scheduler.hindsight = peers.hindsight();
                 Some(peers.roster())
             }
-            Reach::Stores(_) | Reach::Keepers(_) => None,
+            Reach::Stores(_) | Reach::Keepers(..) => None,
         };
         self.link.far_window.lock().share_among(*self.transfer.session.roster_size.lock());
         self.scheduler.far_window = *self.link.far_window.lock();
@@ -208,7 +208,9 @@ impl<S: Sink> Puller<S> {
                 let roster = roster.borrow_and_update().clone();
                 peers.routes(roster, &self.transfer).await
             }
-            (Reach::Keepers(keepers), _) => (Routes::direct(*takes_patches), keepers.clone()),
+            (Reach::Keepers(keepers, away), _) => {
+                (Routes::direct(*takes_patches).without(away.clone()), keepers.clone())
+            }
             _ => return,
         };
         self.routes = routes.with_keepers(

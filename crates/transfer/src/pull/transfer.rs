@@ -54,8 +54,8 @@ pub trait Sink: Send + Sync + 'static {
 pub enum Reach {
     /// Nobody. At most this many requests are out, if it is given.
     Stores(Option<usize>),
-    /// These keepers.
-    Keepers(Arc<Keepers>),
+    /// These keepers, but for one that is known to be away.
+    Keepers(Arc<Keepers>, Option<String>),
     /// The other hosts that read the model.
     Peers(Box<dyn Neighbours>),
 }

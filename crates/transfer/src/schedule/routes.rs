@@ -129,6 +129,7 @@ pub struct Routes {
     keepers: Arc<Keepers>,
     place: Place,
     asks_keepers_beside_stores: bool,
+    absent_keeper: Option<String>,
 }
 
 impl Routes {
@@ -140,6 +141,11 @@ impl Routes {
     /// Says whether a delta is enough for a transfer that takes no patches, as it is for an owner.
     pub fn with_base(self, has_base: bool) -> Self {
         Self { has_base, ..self }
+    }
+
+    /// Leaves out a keeper that is known to be away.
+    pub fn without(self, absent_keeper: Option<String>) -> Self {
+        Self { absent_keeper, ..self }
     }
 
     /// Has a host at `place` ask its site's keepers before the stores. Unless they `can_cut` for this transfer, it asks
@@ -294,6 +300,7 @@ impl Routes {
         let more_spares =
             self.keepers.spares(extent.index).skip(1).filter(|_| self.only_keepers_cross(extent));
         first.extend(more_spares.map(|spare| (Tier::Keeper, spare)));
+        first.retain(|(_, host)| Some(*host) != self.absent_keeper.as_deref());
         let stores = extent.addresses_for(self.has_base).map(|holder| (Tier::Store, holder));
         first.into_iter().chain(stores).chain(last)
     }

@@ -152,9 +152,12 @@ fn two_far_keepers_limp_by_degrees_and_two_more_die() {
             }
             let kill = async {
                 usual.peak().await;
-                fleet.kill(2).await;
+                fleet.kill_node(2);
             };
-            fleet.cost(3..HOSTS, kill).await.check(usual, 1.5, "killed");
+            // Its reader goes on without it.
+            let (killed, _) =
+                join(fleet.cost(3..HOSTS, kill), fleet.read([2], Selector::After(fleet.newest()))).await;
+            killed.check(usual, 1.5, "killed");
             let pause = async {
                 usual.peak().await;
                 world().node(fleet.machine(3)).unwrap().process.set_paused(true);
@@ -191,6 +194,25 @@ fn spare_copies_give_way_to_a_keepers_own() {
             let models = fleet.models_crossed();
             assert!(expected.contains(&models), "{models} models have crossed");
             fleet.kill(joiner).await;
+        }
+    });
+}
+
+#[test]
+fn a_far_reader_whose_node_has_died_takes_its_changes_from_the_other_keepers() {
+    let site = Site { name: "far", bytes_per_s: None, round_trip: Duration::from_millis(40) };
+    let mut plan = Plan { sites: vec![site], ..Plan::default() };
+    plan.add_hosts(Some(0), 4, 1);
+    run_fleet(plan, 0, async |fleet| {
+        fleet.join(0..4).await;
+        for share in [1.0, SHARE] {
+            fleet.sync(share, 0..4).await;
+        }
+        let usual = fleet.cost(0..4, async {}).await;
+        fleet.kill_node(0);
+        for _ in 0..2 {
+            let crossings = fleet.cost(0..4, async {}).await.bytes / usual.bytes;
+            assert!(crossings < 1.3, "{crossings} crossings");
         }
     });
 }
