@@ -348,7 +348,16 @@ impl Site {
             takes_filled: Some(*came) <= veterans_until,
             fitness,
         });
-        let before = Vec::from_iter(self.seats.iter().map(|seat| place(&seat.first)));
+        // Hosts that have the last table turn to a bucket's spares in order. Another heir would fetch the same change again.
+        let heir = |bucket: usize| {
+            let spares = self.table.iter().flat_map(|table| table.spares(bucket as u32));
+            spares
+                .map(|spare| Some(spare.into()))
+                .filter(|it| self.has_filled(it, bucket))
+                .find_map(|it| place(&it))
+        };
+        let seated = |(bucket, seat): (usize, &Seat)| place(&seat.first).or_else(|| heir(bucket));
+        let before = Vec::from_iter(self.seats.iter().enumerate().map(seated));
         let after = if self.keepers.is_empty() { Vec::new() } else { deal(&before, &Vec::from_iter(hands)) };
         let (mut seats, mut formers) = (vec![Seat::default(); BUCKETS], Vec::new());
         for (bucket, (&keeper, seat)) in after.iter().zip(&self.seats).enumerate() {

@@ -204,7 +204,7 @@ fn copies_are_in_different_racks_and_outlast_any_half_of_the_hosts() {
 }
 
 #[test]
-fn the_buckets_of_a_keeper_that_is_slow_or_has_restarted_go_to_their_spares() {
+fn the_buckets_of_a_keeper_that_is_slow_or_has_restarted_go_to_their_first_spares() {
     for is_slow in [true, false] {
         let mut fleet = Fleet::far(16, 16);
         let before = fleet.copies();
@@ -214,7 +214,7 @@ fn the_buckets_of_a_keeper_that_is_slow_or_has_restarted_go_to_their_spares() {
         }
         fleet.run(HEARTBEAT);
         for (before, after) in before.iter().zip(fleet.copies()) {
-            let heirs = if before[0] == address(0) { &before[1..] } else { &before[..1] };
+            let heirs = if before[0] == address(0) { &before[1..2] } else { &before[..1] };
             assert!(
                 heirs.contains(&after[0]) && !(is_slow && after.contains(&address(0))),
                 "{before:?} {after:?}"

@@ -206,7 +206,8 @@ impl Routes {
     }
 
     fn is_fit(&self, member: &usize) -> bool {
-        !self.roster.members[*member].is_slow
+        let Member { address, is_slow, .. } = &self.roster.members[*member];
+        !is_slow && !self.keepers.is_slow(address)
     }
 
     /// Other hosts take a delta as patches, so for a host that needs all the bytes nobody owns it.

@@ -130,6 +130,14 @@ impl Keepers {
         places.map(|place| self.hosts[place].as_str())
     }
 
+    /// Whether a host of a far site is passed over, since it has held up a sync.
+    pub fn is_slow(&self, address: &str) -> bool {
+        self.spares
+            .iter()
+            .flat_map(Spares::slow)
+            .any(|place| self.hosts.get(place).is_some_and(|it| it == address))
+    }
+
     fn host(&self, places: &[u8], extent: u32) -> Option<&str> {
         self.hosts.get(usize::from(*places.get(bucket_of(extent))?)).map(String::as_str)
     }

@@ -73,6 +73,10 @@ impl Spares {
         }
     }
 
+    pub(super) fn slow(&self) -> impl Iterator<Item = usize> {
+        self.slow.iter().copied().map(usize::from)
+    }
+
     /// The same for another table.
     pub(super) fn afresh(&self) -> Self {
         let Self { racks, slow, loading, .. } = self;
