@@ -91,6 +91,8 @@ So `reshard rescue` publishes a new version, by the path that imports take. It c
 
 ## What it doesn't do
 
+Far sites have since got [spare keepers](spare-keepers.md).
+
 - It doesn't leave a far site's keeper whose own link is slow. For a while hosts passed over one that the leader had marked slow, but laggards' changes then crossed 1.16 times. I weighed leaving the last keeper once the others have long finished. But with frozen layers most keepers finish at once, and the hot extents would then always cross twice. [That rule came later, with a memory](bugs/sick-far-keeper-delays-its-site.md).
 - Shares are equal, and ignore the keepers' budgets. A keeper with too little room passes cut parcels on.
 - A check of a base stands for 2 s. Checking for every parcel would read an extent once for each column of readers. Stores and owners trust their memory for longer. [That gave wrong bytes, and has ended](bugs/keeper-trusts-a-recent-check.md).

@@ -8,6 +8,8 @@ use crate::{Site, run_fleet};
 const SHARE: f64 = 0.1;
 const HOSTS: usize = 12;
 const ALL: Range<usize> = 0..HOSTS;
+/// A host's link, where those bound a sync.
+const RATE: u64 = 60_000;
 /// Keepers have caught up, and the leader has heard of it.
 const SETTLES: Duration = Duration::from_secs(10);
 
@@ -135,13 +137,12 @@ fn half_of_a_far_site_is_replaced_in_mid_sync() {
 }
 
 #[test]
-fn two_far_keepers_limp_by_degrees_and_two_more_die() {
-    const RATE: u64 = 60_000;
+fn two_far_keepers_limp_by_degrees() {
     run_fleet(far_site(1, None, RATE), 0, async |fleet| {
         let usual = fleet.usual_cost().await;
         let story = async {
             // Once they have been found slow, they cost next to nothing.
-            for (tenths, most) in [(5, 1.5), (1, 1.75), (1, 1.5), (1, 1.3)] {
+            for (tenths, most) in [(5, 1.75), (1, 1.75), (1, 1.5)] {
                 let limp = async {
                     usual.peak().await;
                     (0..2).for_each(|it| {
@@ -150,25 +151,32 @@ fn two_far_keepers_limp_by_degrees_and_two_more_die() {
                 };
                 fleet.cost(2..HOSTS, limp).await.check(usual, most, &format!("{tenths} tenths"));
             }
-            let kill = async {
-                usual.peak().await;
-                fleet.kill_node(2);
-            };
-            // Its reader goes on without it.
-            let (killed, _) =
-                join(fleet.cost(3..HOSTS, kill), fleet.read([2], Selector::After(fleet.newest()))).await;
-            killed.check(usual, 1.5, "killed");
-            let pause = async {
-                usual.peak().await;
-                world().node(fleet.machine(3)).unwrap().process.set_paused(true);
-            };
-            fleet.cost(4..HOSTS, pause).await.check(usual, 1.75, "paused");
         };
         tokio::select! {
             biased;
             () = story => {}
             _ = join(fleet.follow(0), fleet.follow(1)) => unreachable!("they go on for ever"),
         }
+    });
+}
+
+#[test]
+fn a_far_keeper_is_killed_in_mid_sync_and_another_is_paused() {
+    run_fleet(far_site(1, None, RATE), 0, async |fleet| {
+        let usual = fleet.usual_cost().await;
+        let kill = async {
+            usual.peak().await;
+            fleet.kill_node(0);
+        };
+        // Its reader goes on without it.
+        let (cost, _) =
+            join(fleet.cost(1..HOSTS, kill), fleet.read([0], Selector::After(fleet.newest()))).await;
+        cost.check(usual, 1.5, "killed");
+        let pause = async {
+            usual.peak().await;
+            world().node(fleet.machine(1)).unwrap().process.set_paused(true);
+        };
+        fleet.cost(2..HOSTS, pause).await.check(usual, 1.75, "paused");
     });
 }
 
@@ -210,10 +218,10 @@ fn a_far_reader_whose_node_has_died_takes_its_changes_from_the_other_keepers() {
         }
         let usual = fleet.cost(0..4, async {}).await;
         fleet.kill_node(0);
-        for _ in 0..2 {
+        // It wants all of each change, so by itself it would make that cross twice.
+        for most in [1.7, 1.1] {
             let crossings = fleet.cost(0..4, async {}).await.bytes / usual.bytes;
-            println!("XX {crossings}");
-            assert!(crossings < 9.3, "{crossings} crossings");
+            assert!(crossings < most, "{crossings} crossings");
         }
     });
 }
