@@ -10,6 +10,7 @@ that one's own reload from the page cache is timed. It uses nothing that release
 import argparse
 import json
 import statistics
+import subprocess
 import sys
 import tempfile
 import time
@@ -63,6 +64,11 @@ def kind_of(options: argparse.Namespace) -> Vllm | Sglang:
         def command(self, folder: Path, port: int, follows: bool) -> list[str]:
             ranks = "--tensor-parallel-size" if options.engine == "vllm" else "--tp-size"
             words = [*super().command(folder, port, follows), f"{ranks}={options.ranks}"]
+            if follows and options.checkpoint:
+                subprocess.run(
+                    ["reshard", "export", "policy", f"{folder}-whole"], check=True, capture_output=True
+                )
+                words = [it.replace(str(folder), f"{folder}-whole") for it in words if "=dummy" not in it]
             return [it for it in words if not (options.compiled and it == "--enforce-eager")]
 
     return Kind("policy")
@@ -131,6 +137,7 @@ def measure(options: argparse.Namespace, store: reshard.Store, root: Path) -> di
         publisher.publish(pin="live").wait()
         replica, ranks = started(kind, root)
         try:
+            answer_of(replica)
             before, peak, cpu = megabytes(ranks, "RssAnon"), megabytes(ranks, "VmHWM"), cpu_s(ranks)
             with store.follow("policy", replica.url, pin="live", name="live") as follower:
                 start = time.monotonic()
@@ -181,6 +188,7 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=5)
     parser.add_argument("--share", type=float, default=1.0)
     parser.add_argument("--compiled", action="store_true", help="let vLLM compile the model")
+    parser.add_argument("--checkpoint", action="store_true", help="start the engine with weights")
     parser.add_argument("--unchecked", action="store_true", help="leave out the cold start")
     options = parser.parse_args()
     leave_the_network(None)

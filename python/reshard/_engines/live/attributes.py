@@ -43,15 +43,18 @@ class Attributes:
 
     def __init__(self, model: torch.nn.Module) -> None:
         self._lessons, self._model = lessons_of(model), model
-        self._calm: list[tuple[str, Any, dict[Any, Any]]] = []
-        self._restless: list[tuple[str, Any, dict[Any, Any]]] = []
-        for path, holder in holders(model):
-            if not isinstance(holder, tuple):
-                own = self._watched(path, holder)
-                is_calm = len(own) == len(holder) and path not in self._lessons.harmless
-                (self._calm if is_calm else self._restless).append((path, holder, own))
+        self._all = [
+            (path, it, self._watched(path, it)) for path, it in holders(model) if type(it) is not tuple
+        ]
+        calm, self._restless = [], []
+        for path, holder, own in self._all:
+            if len(own) == len(holder) and path not in self._lessons.harmless:
+                calm.append(holder)
+            else:
+                allowed = {*own, *PASSED_OVER, *self._lessons.harmless.get(path, ())}
+                self._restless.append((holder, own, allowed))
         # A pause compares nearly all of them without a loop in Python.
-        self._views = [it.values() if isinstance(it, dict) else it for _, it, _ in self._calm]
+        self._views = [it.values() if isinstance(it, dict) else it for it in calm]
         self._lengths = list(map(len, self._views))
         self._views_in_use = list(itertools.compress(self._views, self._lengths))
         self._values = list(itertools.chain.from_iterable(self._views_in_use))
@@ -77,15 +80,25 @@ class Attributes:
                 self._lessons.harmless.setdefault(path, set()).add(key)
 
     def _changes(self) -> Iterator[tuple[str, Any, Any]]:
-        is_calm = list(map(len, self._views)) == self._lengths and all(
-            map(operator.is_, itertools.chain.from_iterable(self._views_in_use), self._values)
-        )
-        for path, holder, own in self._restless if is_calm else self._restless + self._calm:
+        for path, holder, own in () if self._is_surely_the_same() else self._all:
             yield from ((path, holder, key) for key in _differing(own, self._watched(path, holder)))
+
+    def _is_surely_the_same(self) -> bool:
+        return (
+            list(map(len, self._views)) == self._lengths
+            and all(map(operator.is_, itertools.chain.from_iterable(self._views_in_use), self._values))
+            and all(_has_only(*it) for it in self._restless)
+        )
 
     def _watched(self, path: str, holder: Any) -> dict[Any, Any]:
         harmless = self._lessons.harmless.get(path, ())
         return {key: it for key, it in items_of(holder) if key not in harmless and key not in PASSED_OVER}
+
+
+def _has_only(holder: Any, own: dict[Any, Any], allowed: set[Any]) -> bool:
+    now = holder if isinstance(holder, dict) else _items(holder)
+    found = map(now.get, own, itertools.repeat(_ABSENT))
+    return allowed.issuperset(now) and all(map(operator.is_, found, own.values()))
 
 
 def _items(holder: Any) -> dict[Any, Any]:

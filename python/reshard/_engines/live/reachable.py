@@ -9,7 +9,12 @@ import types
 from collections.abc import Collection, Iterable, Iterator
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
+from numpy.typing import NDArray
+
+from reshard import _native
+from reshard._torch.tensors.values import memory_of
 
 from .. import progress
 from .tape import leaves
@@ -22,6 +27,8 @@ PASSED_OVER = {"kv_cache", "punica_wrapper", "online_quantization_time", "_resha
 PASSED_OVER |= {"_forward_method", "attn_boundary", "ffn_boundary"}
 #: A digest takes so much of a tensor at a time.
 CHUNK_BYTES = 1 << 21
+#: On the host it takes a tensor as rows of so many words, on up to so many threads.
+ROW_WORDS, THREADS = 1024, 4
 
 _ITEM: Any = operator.getitem
 PLAIN = (str, int, float, types.NoneType)
@@ -90,7 +97,7 @@ def digests(found: Iterable[Found]) -> dict[str, int]:
             it = tensor.detach().to_dense()
             key = it.data_ptr(), it.device, it.dtype, it.shape, it.stride()
             if key not in known or tensor.layout is not torch.strided:
-                known[key] = hash((it.shape, *torch.stack(list(_sums(it))).tolist()))
+                known[key] = hash((it.shape, *(_host_sums(it) or torch.stack(list(_sums(it))).tolist())))
             by_path[path] = known[key]
     return by_path
 
@@ -154,6 +161,24 @@ class _Closure:
             return self._cells[at].cell_contents
         except ValueError:
             return None
+
+
+def _host_sums(it: torch.Tensor) -> list[int]:
+    """A plain tensor on the host takes one pass, where torch would make three."""
+    if type(it) is not torch.Tensor or not it.is_cpu or not it.is_contiguous():
+        return []
+    progress.note()
+    flat, keys = np.frombuffer(memory_of(it), np.uint8), _keys()
+    width, sums = 4 * ROW_WORDS, []
+    for start in range(0, whole := len(flat) // width * width, width * len(keys)):
+        rows = flat[start : min(whole, start + width * len(keys))]
+        sums.append(_native.keyed_sum(rows, keys[: len(rows) // width], keys[-ROW_WORDS:], THREADS))
+    return [*sums, hash(flat[whole:].tobytes())]
+
+
+@functools.cache
+def _keys() -> NDArray[np.uint64]:
+    return _factors(torch.device("cpu")).numpy().view(np.uint64)
 
 
 def _sums(it: torch.Tensor) -> Iterator[torch.Tensor]:
