@@ -167,6 +167,8 @@ def _host_sums(it: torch.Tensor) -> list[int]:
     """A plain tensor on the host takes one pass, where torch would make three."""
     if type(it) is not torch.Tensor or not it.is_cpu or not it.is_contiguous():
         return []
+    if it.untyped_storage().nbytes() < int(it.storage_offset()) * it.itemsize + it.nbytes:
+        raise ValueError("a tensor's memory has been freed")
     progress.note()
     flat, keys = np.frombuffer(memory_of(it), np.uint8), _keys()
     width, sums = 4 * ROW_WORDS, []
