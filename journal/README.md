@@ -213,6 +213,8 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [equal-settings](equal-settings.md) | A version's settings and code equal the engine's, or its operator allows them by name and value. | |
 | [vllm-staging](vllm-staging.md) | A thread keeps host buffers at the newest version while vLLM serves. | [vllm-core](vllm-core.md) adds the engine's core, and [live-weights](live-weights.md) keeps those buffers only for the first version. |
 | [live-weights](live-weights.md) | A recorded and checked load lets a reader patch an engine where it computes. | |
+| [cold-start](cold-start.md) | One command starts a replica from the store, which learns its map before its first version. | |
+| [shuffled-shards](shuffled-shards.md) | A shard may split its box's axes, so shuffled experts need no second copy and no new kernel. | |
 | [draft-models](draft-models.md) | A draft's MTP layers are one more step of the target's load, under the same map. | |
 | [running-requests](running-requests.md) | Running requests recompute their KV cache, keep it or finish, and ranks ring their server when a version is staged. | |
 | [rehearsed-loads](rehearsed-loads.md) | Where vLLM has no load plan, a rehearsal of its loader finds a rank's boxes. | |

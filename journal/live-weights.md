@@ -26,7 +26,7 @@ One compiled kernel, vLLM's packing of experts for CPUs, is probed with a label 
 What is left at the end is the map:
 
 - A tensor whose needed bytes all survive in boxes has its *home* there, and a reader patches that. A second place for the same bytes is a copy from the home.
-- Any other keeps its buffer. So does one that needs over 64 boxes of under 32 KiB, as a reversed or pairwise interleaved row does. Tables of offsets would make those live, and aren't built.
+- Any other keeps its buffer. So does one that needs over 64 boxes of under 32 KiB, as a reversed row does. A shuffled one is [a single shard](shuffled-shards.md).
 - Computations form chains, and a pause runs them all. A cast writes straight into the parameter.
 
 Steps that share no memory are followed apart, and the result is cached under their renumbered form, so 39 layers of experts cost two analyses.
@@ -65,7 +65,7 @@ The new code was built without link-time optimisation, and before the reader's s
 | CPU-s to join | 3.2 | 4.1 | 25 | 34 |
 
 - **The memory goal of 5% and 100 MB is met for the Llama, and missed for the mixture.** There 0.6 already had 247 MB beside its buffers, and the 60,000 shards of the map take another 80.
-- **The peak hasn't moved,** since the first version is staged whole and then put in buffers. A replica with no weights could learn from two kinds of noise, and take its first version straight into place. That isn't built.
+- **The peak hasn't moved,** since the first version is staged whole and then put in buffers. A replica with no weights now [learns from two kinds of noise](cold-start.md), and takes its first version straight into place.
 - **The first pause is longer,** by about 0.35 ms for each tensor, nearly all of it Python under the tape. Sharing the analysis between layers wasn't enough: the recording and the binding still see every tensor.
 - **Experts on CPUs are transposed in blocks of 32 rows, and the reader sums those an element at a time.** A reader alone took 0.22 CPU-s for each GB of plain views. For transposed ones it took 1.1 in the 0.6 wheel, and 7 in the build above,
   which doesn't inline a copy of two bytes. That accounts for the mixture's pause and CPU time. A kernel that joins four columns into a word is the next step.

@@ -63,9 +63,20 @@ A view of 280 MB gave the same 4.0%, and a whole version of it took 101.3%.
 
 ## Engines
 
-vLLM's reload changes layouts, zeroes some tensors and repacks others, so its live weights are not the version's bytes. Patching them where a reload seems to change nothing would rest on a guess about each
-model, and a wrong guess would pull whole pieces in the pause. So the adapter's *buffers* move to the device if it has room, and vLLM copies from there. That ends the traffic on the bus and the pinned copy,
-but takes the weights' size again on the GPU. A TP8 rank of the 70B model would need 35 GB free. Patching live weights needs the engine to say that a parameter is stored as it is loaded.
+At first only vLLM's *buffers* moved to the device, which took the weights' size again there. Now both engines give the reader the shards of [their map](live-weights.md), and those buffers are gone. A rank closes its reader before a sleep, since
+a sum of unmapped memory would end the process. For `assume`, each box's span comes down the bus and is packed and hashed on the host.
+
+## One sum
+
+A pause summed the view twice: before the write, so that a failure left it as it was, and after, since nothing else shows what the device did. Steps are added, so the second sum is right only if the view was right before.
+
+| Reader | Its one sum in the pause | If that is wrong |
+|---|---|---|
+| An engine's, which has summed while it served | After the write | The replica has no version, as on the host. |
+| A `Subscriber` that is alone | After the write | It takes the steps back, and mends as before. |
+| A `Subscriber` in a group | It still makes two. | Its vote must know beforehand, or an outage could leave ranks with different versions. |
+
+`python -m reshard.torch.check_gpu` runs the first two on a real GPU. It has itself run only on the simulated device.
 
 ## What it costs
 

@@ -26,7 +26,7 @@ What a load only carries over, such as a counter that it saves and restores, is 
 - If the load resets the attribute, the model gets no map again.
 - If it leaves the attribute alone, the next update learns a map that ignores it.
 
-The check of a new map also compares numbers, since a loader may outdate a cache by counting its loads.
+A short list of the engines' own attributes is passed over, such as the running batch's adapters and the methods that SGLang binds in a first step. The check of a new map also compares numbers, since a loader may outdate a cache by counting its loads.
 
 | Rejected | Why |
 |---|---|

@@ -62,8 +62,11 @@ class Map:
     ) -> None:
         """Its shards start with these values. With a `workspace`, they are all on its device."""
         self._workspace, self._home = workspace, workspace.device if workspace else torch.device("cpu")
-        # A loader's cycles may still have what it has dropped.
-        gc.collect()
+        found = reachable(model)
+        reached = {it.tensor.untyped_storage() for it in found if it.tensor.layout is torch.strided}
+        if not reached.issuperset(tape.survivors().values()):
+            # A loader's cycles may still have what it has dropped.
+            gc.collect()
         self._storages, self._info, self.is_in_place = tape.survivors(), info, in_place
         if kept := {name for it, name in tape.sources.items() if it in self._storages}:
             raise Unfollowable(f"it keeps {listed(kept)} without a copy")
@@ -80,12 +83,11 @@ class Map:
         }
         #: A loader that decides otherwise may read more than it did on the tape, so then no byte is dropped.
         self._keeps_all = in_place and any(it.is_guard for it in tape.steps)
-        found, gaps = reachable(model), list[tuple[torch.UntypedStorage, Copy]]()
+        gaps: list[tuple[torch.UntypedStorage, Copy]] = []
         for part in parts_of(tape, forms, {at: it.nbytes() for at, it in self._storages.items()}):
             self._add(tape, part, given, values)
             gaps += [(self._storages[part.memories[memory]], it) for memory, it in part.flow.gaps]
-        others = {it.tensor.untyped_storage() for it in found if it.tensor.layout is torch.strided}
-        filled = list(tape.filled.within(others - set(self._storages.values())))
+        filled = list(tape.filled.within(reached - set(self._storages.values())))
         self._constants = Constants(gaps + filled)
         for name in [it for it in given if it not in self._own] if self._keeps_all else ():
             self._own[name] = self._buffered(name, given, values)

@@ -1,0 +1,39 @@
+"""`--load-format reshard` refuses bad settings before the engine starts. Real engines run in `stacks`."""
+
+import os
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from reshard import Shard
+from reshard._engines import starting
+
+
+@pytest.fixture(autouse=True)
+def own_cache(monkeypatch, tmp_path):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    monkeypatch.setattr(os, "environ", dict(os.environ))
+
+
+@pytest.mark.parametrize("extra", ["{", "[]", {"pins": "live"}])
+def test_unknown_settings_are_refused_with_the_known_ones(extra):
+    with pytest.raises(SystemExit, match="pin, name, max_behind"):
+        starting.start("policy", extra, None, 8000, follows=False)
+
+
+@pytest.mark.parametrize("extra", [{"running": "never"}, {"max_paused": 0}])
+def test_a_wrong_value_is_refused_at_once(extra, capfd):
+    with pytest.raises(SystemExit):
+        starting.start("policy", {**extra, "timeout": 1}, None, 8000, follows=False)
+    assert "invalid value" in capfd.readouterr().err
+
+
+def test_the_same_files_always_get_the_same_whole_folder(store, model):
+    config = Shard(".files/config.json", np.frombuffer(b"{}", np.uint8))
+    with store.writer(model, [Shard("w", np.zeros(4, np.float32)), config]) as writer:
+        writer.publish().wait()
+    folder = Path(starting.start(model, "{}", None, 8000, follows=False))
+    (folder / "config.json").unlink()
+    assert starting.start(model, {}, None, 8000, follows=False) == str(folder)
+    assert (folder / "config.json").read_text() == "{}" and list(folder.parent.iterdir()) == [folder]
