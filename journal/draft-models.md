@@ -44,4 +44,8 @@ Presets now leave it plain, with Qwen's `mtp.fc` and the draft's copy of the hea
 | Every reachable tensor of both models equals a cold start's, after four updates | GLM-4.5, DeepSeek-V3 and Qwen3-Next; direct and layerwise; from a dummy start; in FP8; on a pipeline's last stage | The same families; in FP8; with a token map, and with an embedding of its own |
 | A server's accepted share: cold, after another version, and after the first again | 1, 1, 1 | 1, 1, 1 |
 
-Both servers ran their kernels in Triton's interpreter. No GPU, no real pipeline and none of EAGLE's own classes have run.
+Both servers ran their kernels in Triton's interpreter. Outside CI, each also took an update in the middle of an answer, with each of `recompute`, `keep` and `finish`, and every token was that of the version in its label.
+That ran with MTP in vLLM on one rank and two, with MTP in SGLang with and without overlapped scheduling, and in both with a separate Llama as the draft.
+A server of each also started with `--load-format reshard` and no files, and accepted every guess of two versions.
+
+No server has run with n-grams: vLLM's kernel fails in the interpreter, and SGLang's needs `sgl_kernel`. No GPU and none of EAGLE's own classes have run either.

@@ -33,5 +33,7 @@ JAX gains PyTorch's rule for a version that can't be read. When the ranks agree 
 ## What is left
 
 - **SGLang has no vote.** Its HTTP process gives every rank the same update, and waits for each step. The version is chosen by `reshard follow`, whose rules were in Rust and without I/O already.
+  We looked again at moving it to `Vote`, and didn't. Catching up would be wrong there, since an update carries its version's fingerprint, step and label, and the follower has taken a turn to pause for it.
+  `confirm` would cost an engine step, and replace nothing: each rank must still refuse a load of what it hasn't staged. The one rule that both engines had twice, when a replica counts as having a version, is now `loaded_by_all`.
 - **What an engine's rank pulls ahead** is decided in `_engines/follower.py`, which vLLM and SGLang share. It only pulls what the follower may ask for next, and a rank loads no version but the one that it is given.
 - **Which call a ballot belongs to** is still the exchange's business: [PyTorch's](ranks-in-the-same-call.md) and [JAX's](votes-in-jax.md) differ because their transports do.

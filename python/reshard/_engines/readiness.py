@@ -5,7 +5,8 @@ from __future__ import annotations
 import asyncio
 import json
 import time
-from typing import TYPE_CHECKING, NamedTuple
+from collections.abc import Iterable, Sequence
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from reshard._errors import Conflict
 
@@ -18,6 +19,12 @@ if TYPE_CHECKING:
 FOLLOWER_SILENT_S = 30.0
 #: So is one whose ranks leave a question unanswered for this long.
 ENGINE_SILENT_S = 30.0
+
+
+def loaded_by_all(reports: Iterable[Sequence[Any] | None]) -> Loaded | None:
+    """A replica has a version only if each rank reports all fields of `Loaded`, and the same ones."""
+    first, *others = {Loaded(*it) if it and None not in it else None for it in reports}
+    return None if others else first
 
 
 def is_hung(silent_s: float) -> bool:

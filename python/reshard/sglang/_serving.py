@@ -23,6 +23,7 @@ from reshard._engines.asgi import Receive, Send
 from reshard._engines.bell import listening
 from reshard._engines.least_step import Weights, weights_of
 from reshard._engines.polling import pause_after
+from reshard._engines.readiness import loaded_by_all
 from reshard._engines.shared import SharedQuestion
 from reshard._engines.starting import STARTS_EMPTY
 
@@ -128,8 +129,7 @@ class Replica:
                 raise reshard.Timeout("running requests haven't finished in time; raise the timeout")
 
     async def loaded(self) -> serving.Loaded | None:
-        first, *others = {it.loaded for it in (await self._reports()).values()}
-        return None if others or first is None else serving.Loaded(*first)
+        return loaded_by_all(it.loaded for it in (await self._reports()).values())
 
     async def weights(self) -> list[Weights]:
         return [weights_of(it.tag) for it in (await self._reports()).values()]

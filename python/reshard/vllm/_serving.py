@@ -11,6 +11,7 @@ import reshard
 from reshard import serving
 from reshard._engines.bell import listening
 from reshard._engines.least_step import Weights
+from reshard._engines.readiness import loaded_by_all
 
 from ._guard import Guard
 from ._labels import GATE, Labels
@@ -85,8 +86,7 @@ class Replica:
                 await client.resume_generation()
 
     async def loaded(self) -> serving.Loaded | None:
-        first, *others = {serving.Loaded(*it) for it in await self._ask("reshard_loaded")}
-        return None if others or None in first else first
+        return loaded_by_all(await self._ask("reshard_loaded"))
 
     async def rename(self, name: str | None) -> None:
         await self._ask("reshard_rename", name)

@@ -134,6 +134,21 @@ def replace_a_weight() -> None:
     weight.data = weight.data.clone()
 
 
+def decide_by_a_value() -> None:
+    """Have the loader keep a number of one tensor in Python, as it does with the scales of a KV cache."""
+    model, load_weights = now.model, now.model.load_weights
+
+    def deciding(weights):
+        load_weights(weights)
+        model.first = torch.tensor(model.model.norm.weight.data[0].item())
+
+    model.load_weights = deciding
+
+
+def decided() -> float:
+    return now.model.first.item()
+
+
 def scribble() -> None:
     now.model.model.embed_tokens.weight.data[3:200] += 1
 

@@ -136,6 +136,20 @@ def test_the_engines_own_update_voids_the_map_and_what_is_staged_through_it(run,
     assert engine.step() != "reload" and engine.is_exact()
 
 
+def test_a_map_is_learned_again_after_the_loader_has_decided_otherwise(run, store, model, tmp_path):
+    (trainer := llama(0).bfloat16()).save_pretrained(tmp_path)
+    run(rank.boot, tmp_path)
+    run(rank.decide_by_a_value)
+    with Publisher(store, model, trainer) as publisher, torch.no_grad():
+        engine, reloads = Following(run, publisher, model, tmp_path), []
+        for changes in (0, 0, 1, 1, 1, 1, 0, 0):
+            trainer.model.norm.weight[0] += changes
+            reloads.append(int(engine.step() == "reload"))
+            assert run(rank.decided) == trainer.model.norm.weight[0]
+    # A map that has served is learned again at once. The one that hasn't makes the next wait.
+    assert reloads == [0, 0, 1, 0, 1, 1, 0, 0]
+
+
 def test_weights_that_were_overwritten_are_mended_or_leave_no_version(run, following):
     engine = following(trainer := llama(0).bfloat16())
     run(rank.scribble)
