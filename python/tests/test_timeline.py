@@ -27,10 +27,9 @@ def command(*words):
     return json.loads(subprocess.run([*COMMAND, *words, "--json"], check=True, capture_output=True).stdout)
 
 
-def slowest(model, is_as_expected):
+def replica_that(model, is_as_expected):
     def look():
-        replicas = command("show", model)["timeline"]["replicas"]
-        return replicas and is_as_expected(replicas[0]) and replicas[0]
+        return next(filter(is_as_expected, command("show", model)["timeline"]["replicas"]), None)
 
     return until(look, "the replica's report")
 
@@ -41,12 +40,12 @@ def test_a_reader_shows_where_it_is_stuck_and_its_last_update_outlives_it(store,
         reader = own.reader(model, [Shard("w", np.zeros(8))], name="a")
         until(lambda: store.readers(model), "the reader")
         writer.publish(step=60).wait()
-        assert slowest(model, bool)["cause"].startswith("it hasn't asked for the version in")
+        assert replica_that(model, bool)["cause"].startswith("it hasn't asked for the version in")
         with reader.stage(1) as staged:
-            waiting = slowest(model, lambda it: it["phase"] == "waiting")
+            waiting = replica_that(model, lambda it: it["phase"] == "waiting")
             staged.apply()
         reader.close()
-    done = slowest(model, lambda it: it["serving_ms"] is not None)
+    done = replica_that(model, lambda it: it["serving_ms"] is not None)
     assert done["phases"]["waiting"] > 0 and waiting["serving_ms"] is None
     assert sum(done["phases"].values()) == done["serving_ms"] and done["update"]["received_bytes"] == 64
     assert command("show", model)["deaths"] == []
@@ -88,17 +87,20 @@ def test_a_follower_tells_of_its_pause_its_first_token_and_its_engine(store, mod
             follower.wait(1)
             server.may_apply.clear()
             writer.publish().wait()
-            paused = slowest(model, lambda it: it["name"] == server.url and it["phase"] == "paused")
+            paused = replica_that(model, lambda it: it["name"] == server.url and it["phase"] == "paused")
             assert paused["is_followed"] and paused["cause"].startswith("it has been paused for")
+            server.may_answer.clear()
+            replica_that(model, lambda it: "the engine's ranks didn't answer for" in it["cause"])
+            server.may_answer.set()
             server.may_apply.set()
             follower.wait(2)
             first_tokens.note("2")
-            done = slowest(model, lambda it: "idle" in it["phases"])
+            done = replica_that(model, lambda it: "idle" in it["phases"])
             assert done["serving_ms"] == done["update"]["marks"]["loaded_ms"]
             assert server.url not in [it.name for it in store.readers(model)]
 
             server.die()
             writer.publish().wait()
-            slowest(model, lambda it: it["name"] == server.url and server.url in (it["trouble"] or ""))
+            replica_that(model, lambda it: it["name"] == server.url and server.url in (it["trouble"] or ""))
     finally:
         server.close()

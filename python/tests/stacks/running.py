@@ -6,7 +6,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import torch
-from test_timeline import slowest
+from test_timeline import replica_that
 from transformers import DynamicCache
 
 from reshard.torch import Publisher
@@ -114,7 +114,7 @@ def check(server, store, model: str, trainer: torch.nn.Module, running: str) -> 
                 break
             assert len(spans) > 1 or worst_error((PROMPT, tokens, values, versions), references) < TOLERANCE
         if running == "recompute":
-            traced = slowest(model, lambda it: "recomputing" in it["phases"])
+            traced = replica_that(model, lambda it: "recomputing" in it["phases"])
             assert traced["serving_ms"] == traced["update"]["marks"]["first_token_ms"]
             print(traced)
 

@@ -8,6 +8,7 @@ import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
 from conftest import listed
+from test_timeline import replica_that
 
 import reshard
 from reshard.torch import CheckpointReader, CheckpointWriter, Publisher, Subscriber, iter_weights
@@ -65,6 +66,15 @@ def test_a_load_that_fails_halfway_leaves_no_version_and_a_failed_fetch_the_old_
         listed(store, model, {name: None})
         subscriber.fetch(1)
         listed(store, model, {name: 1})
+
+
+def test_a_subscribers_new_reader_is_in_the_timeline_too(store, model, two_versions):
+    target = {"bias": torch.zeros(4)}
+    with Subscriber(store, model, target, name="worker", strict=False) as subscriber:
+        subscriber.fetch(1)
+        target["weight"] = torch.zeros(4, 4)
+        subscriber.fetch(2)
+    assert replica_that(model, lambda it: it["serving_ms"] is not None)["update"]["received_bytes"] == 80
 
 
 def test_a_subscriber_stays_one_reader_when_its_tensors_change(store, model, two_versions):
