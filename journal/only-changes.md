@@ -52,6 +52,12 @@ Since a node's calls share one connection to the leader, its heartbeats show tha
 **The goal for the cores is missed**, or at least not shown. Those runs still had keepalives 8 to 16 s apart. The kernel is now only 17% of the profile, copying and allocating are a fifth, and no function of ours has over 2%. So my guess that only packets count was wrong, at least on crowded cores.
 A heartbeat still has its node's name, usage and condition, and each is a new stream with a task of its own. Those are next.
 
+A later profile with whole stacks, of a build with debug assertions that took 0.29 to 0.41 cores in three runs, says where the time goes. The leader's own logic is 14% of it, with all its ticks under 4%, and [the timeline](one-timeline.md) 0.1%.
+System calls are 14%, and CBOR 11%. Most of the rest is spread over the making, polling and dropping of a stream and a task for each call, so the goal needs heartbeats that keep one stream. That isn't built.
+One thing stood out: 6% went to describing every voter, only to learn whether a heartbeat's sender is one. That also searched the log back to its last snapshot, which is short in this test and up to 512 entries or more in a busy cluster. It is now one look-up.
+
+A release build then took 0.26 cores, on four cores that it shared with its load, on a machine with a load of about 100. **The goal is still missed.** In a second such run some 30 hosts counted as dead, and the leader took 0.87 cores, mostly for the differences between rosters. I didn't find out whether that ends by itself.
+
 | Both directions | One model on each host | 128 | Ratio |
 |---|---|---|---|
 | An idle heartbeat and its answer, in bytes | 313 | 317 | 1.01 |

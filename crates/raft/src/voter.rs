@@ -270,6 +270,11 @@ impl<M: Machine> Voter<M> {
         membership.nodes().map(describe).collect()
     }
 
+    /// Whether a node is a member by the applied entries. Unlike [`Self::voters`], it is cheap enough for every heartbeat.
+    pub fn has_member(&self, id: NodeId) -> bool {
+        self.member.local.log.applied().membership.get_node(&id.0).is_some()
+    }
+
     /// Removes a member, on the leader. Refuses if the rest would have no live quorum.
     pub async fn remove_voter(&self, id: NodeId) -> Result<()> {
         self.member.changes.remove(id.0).await

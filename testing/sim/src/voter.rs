@@ -211,6 +211,10 @@ impl Consensus for Seat {
         Vec::new()
     }
 
+    fn has_member(&self, _: NodeId) -> bool {
+        false
+    }
+
     fn traffic(&self) -> (u64, u64) {
         (0, 0)
     }

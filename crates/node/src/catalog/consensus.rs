@@ -34,6 +34,7 @@ pub trait Consensus: Send + Sync {
     fn hear_node(&self, address: &str, seen: Stamp) -> bool;
     fn outweighs(&self, stamp: Stamp) -> bool;
     fn voters(&self) -> Vec<VoterInfo>;
+    fn has_member(&self, id: NodeId) -> bool;
     fn traffic(&self) -> (u64, u64);
     fn log_entries(&self) -> u64;
 }
@@ -131,6 +132,10 @@ impl Consensus for CurrentVoter {
 
     fn voters(&self) -> Vec<VoterInfo> {
         self.get().voters()
+    }
+
+    fn has_member(&self, id: NodeId) -> bool {
+        self.get().has_member(id)
     }
 
     fn traffic(&self) -> (u64, u64) {

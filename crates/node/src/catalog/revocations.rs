@@ -40,7 +40,7 @@ impl CatalogServer {
         let node = beat.peer.id;
         if beat.condition.unready {
             self.credentials.by_voter.lock().remove(&node);
-        } else if self.voter.voters().iter().any(|voter| voter.id == node) {
+        } else if self.voter.has_member(node) {
             let leadership = self.voter.leadership().borrow().clone();
             self.credentials.by_voter.lock().insert(node, (credential, leadership, beat.standing.process));
         }
