@@ -64,4 +64,16 @@ One host takes a first version of 420 MB from eight writers, over links of 1,500
 | Random bytes, before | 2.32 | 1.04 | 421 | 0.56, 2.47, 1.46 |
 | Random bytes, now | 2.29 | 1.02 | 421 | 0.61, 2.59, 1.32 |
 
+`real-slice` with 2 of its 31 tensors, on 12 hosts with links of 100 Mbit/s, has owners and relays too. Its first version went from 10.2 s to 6.7 s, with coded disks as well, which is from 1.82 to 1.19 times the bound for plain bytes.
+So the code gives its third there, and the rest of that gap is the schedule's.
+
+With links of 100 Gbit/s the four cores are the limit. These are the CPU-s for 420 MB in memory durability, in the last two versions of two runs each:
+
+| | Writers | Stores | The stager |
+|---|---|---|---|
+| Before | 0.29 to 0.36 | 0.85 to 0.90 | 0.34 to 0.38 |
+| Coded | 0.33 to 0.40 | 0.79 to 0.96 | 0.31 to 0.40 |
+
+So the code is free there, as the roofline said, and no more than that. **A stager's core takes in about 1.25 GB/s here, where 1.7 was the goal.** In its profile, decoding and the sums of cells are 18%, copies by the kernel, by TLS and into the buffer 27%, and the cipher 6%. The rest is flat.
+
 My first run showed no gain at all. The benchmark's bytes are random unless the workload says `changes="steps"`.
