@@ -49,10 +49,6 @@ pub(crate) struct Products {
     pub high: u64,
 }
 
-/// A sum of [`Products`], each moved by a key. Their three words are kept apart, so that none needs reducing by itself.
-#[derive(Default)]
-pub(crate) struct Moved([Products; 3]);
-
 /// A sum of steps times keys that has not been reduced yet. It has room for a step in every lane of an extent.
 #[derive(Clone, Copy, Default)]
 #[repr(C, packed(8))]
@@ -136,21 +132,6 @@ impl Products {
     pub fn sum(self) -> Sum {
         let upper = Sum(reduce(u128::from(self.high) << 64 | self.low >> 64));
         upper * Key::WORD + Sum(reduce(u128::from(self.low as u64)))
-    }
-}
-
-impl Moved {
-    #[inline(always)]
-    pub fn add(&mut self, Products { low, high }: Products, key: Key) {
-        self.0[0].add(low as u64, key);
-        self.0[1].add((low >> 64) as u64, key);
-        self.0[2].add(high, key);
-    }
-
-    #[inline(always)]
-    pub fn sum(self) -> Sum {
-        let [low, middle, high] = self.0;
-        Sum(reduce(low.sum().0.into())) + middle.sum() + high.sum() * Key::WORD
     }
 }
 

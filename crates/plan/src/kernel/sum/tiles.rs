@@ -8,7 +8,7 @@ use crate::{
         prefetch,
         vectors::{Level, Portable, Vectors, with_vectors},
     },
-    sums::{Key, Moved, PRIME, Products, Sum, subtract},
+    sums::{Key, PRIME, Products, Sum, subtract},
 };
 
 /// The most bytes in a tile. Its table then stays in the first-level cache.
@@ -20,8 +20,6 @@ pub(super) const LINE_WORDS: usize = LINE_BYTES / WORD_BYTES;
 pub(super) const LIMB_BITS: u32 = 21;
 const _: () = assert!(32 + LIMB_BITS + (TILE_BYTES / WORD_BYTES as u32).ilog2() <= u64::BITS);
 const _: () = assert!(PRIME >> (3 * LIMB_BITS) == 0);
-/// In a tile of up to this many bytes, adding up the vectors' lanes costs more than the vectors save.
-const MAX_SCALAR_BYTES: u32 = 256;
 /// About how far ahead memory is asked for.
 const PREFETCH_BYTES: usize = 4096;
 const MAX_PREFETCH_TILES: usize = 16;
@@ -188,7 +186,6 @@ impl Table {
                 4 => self.sum_narrow::<4>(tiles, visit),
                 6 => self.sum_narrow::<6>(tiles, visit),
                 8 => self.sum_narrow::<8>(tiles, visit),
-                run if self.rows * run <= MAX_SCALAR_BYTES => self.sum_wide(Portable, tiles, visit),
                 _ => with_vectors!(self.level, |vectors| self.sum_wide(vectors, tiles, visit)),
             }
         }
@@ -213,7 +210,7 @@ impl Table {
 
     /// Sums tiles whose rows are one word or less.
     unsafe fn sum_narrow<const RUN: usize>(&self, tiles: &[Tile], visit: &mut Visit<'_, '_>) -> Sum {
-        let (ahead, stride, mut total) = (self.ahead(), self.row_stride, Moved::default());
+        let (ahead, stride, mut total) = (self.ahead(), self.row_stride, Products::default());
         let rows_per_line = (LINE_BYTES / stride.unsigned_abs().max(1)).max(1);
         for (index, tile) in tiles.iter().enumerate() {
             let soon = tiles.get(index + ahead).unwrap_or(tile);
@@ -231,7 +228,7 @@ impl Table {
                 products.add(u64::from_le_bytes(word), key);
                 at = at.wrapping_offset(stride);
             }
-            total.add(products, Key::at(tile.corner.extent));
+            total.add(products.sum().0, Key::at(tile.corner.extent));
             self.show(tile, visit);
         }
         total.sum()
@@ -239,7 +236,7 @@ impl Table {
 
     #[inline(always)]
     unsafe fn sum_wide(&self, multiplier: impl Multiplier, tiles: &[Tile], visit: &mut Visit<'_, '_>) -> Sum {
-        let (ahead, stride, mut total) = (self.ahead(), self.row_stride, Moved::default());
+        let (ahead, stride, mut total) = (self.ahead(), self.row_stride, Products::default());
         let (row_words, row_lines) =
             ((self.shape.run as usize).div_ceil(WORD_BYTES), self.shape.run as usize / LINE_BYTES);
         for (index, tile) in tiles.iter().enumerate() {
@@ -280,7 +277,7 @@ impl Table {
             if len as usize >= LINE_BYTES {
                 rests.add_products(multiplier.finish(sums));
             }
-            total.add(rests, Key::at(tile.corner.extent));
+            total.add(rests.sum().0, Key::at(tile.corner.extent));
             self.show(tile, visit);
         }
         total.sum()
