@@ -35,16 +35,17 @@ In the two rows with blocks over 2 s, the slowest trainers had half of their cor
 
 | Change | Cost |
 |---|---|
-| A compare of several extents runs on threads that are nicer by 8. | On full cores the median block is about 0.1 s longer. The slowest, for which every rank waits, showed no clear change. A trainer that fills all cores with other threads during `publish` waits longer. |
+| A compare of several extents runs on threads that are nicer by 8, if its host's ranks have over 1.5 threads for each core. | On full cores the median block is about 0.1 s longer. The slowest, for which every rank waits, showed no clear change. If other programs fill those cores too, the trainer waits longer. |
 | A voter's catalog and Raft threads are less nice by 10, if the process may do that. | None seen. An unprivileged voter still gains from the first change. |
 | A rank's early receipts are two round trips apart at least, and full batches of announcements 1.25 ms for each host. | Not measured by itself. |
-| A host that has heard of most deltas gets only the others with its hold, and the hash of the whole manifest. | If the hash differs, it asks again. It saves two round trips and the courier's copies, and wasn't in that run. |
+| A host that has heard of most deltas gets only the others with its hold, and the hash of the whole manifest. | If the hash differs, it asks again. It saves two round trips and the courier's copies, and wasn't in that run. On one machine all 30 holds of six hosts took this way. |
 
 ## What failed, or wasn't built
 
 | Tried | Result |
 |---|---|
 | Longer time slices for the compare, so that other threads preempt it | A put took 17 to 21 ms, against 19 to 28, on one busy machine. It changes no thread's share, and that was what lacked. |
+| The lower priority on every host | `real-ranks` on four cores of a machine that was full of other work was blocked for 487 and 254 ms, against 334 and 244 for release 0.6. A host with a core for each thread has nothing to gain. |
 | Fewer threads for the compare | It had only one for each rank already. |
 | Announcements without a courier | Not built. It saves two hops, but gives the leader's host 8 MB more to send, and that host is often the slowest trainer. |
 | Summing the arrays before the commit | Not built. It would take 40% from the pause, but miss a write that comes in between. |
@@ -64,3 +65,23 @@ CPU-s for one host in a sync of 2%, from profiles of that run.
 | Both | The tunnels | 0.7 to 0.8 | |
 
 So a store costs as much as its writers because it checks two copies of each change at 6 ns, and writes a file for each extent. No single part is over a tenth of its host's time, but for the compare, the pause and the cutting.
+
+## Other shapes
+
+These are one thread's CPU-s for each GB of a view, from the `patching` example on a busy machine. The cut is in ms for an extent. Reading the arrays takes 0.11.
+
+| | Cut | Verify | Pause | With AVX2: cut | Verify | Pause |
+|---|---|---|---|---|---|---|
+| The real job's columns at 2% | 5.0 | 0.06 | 0.12 | 5.6 | 0.06 | 0.13 |
+| At 0.02% | 0.4 | 0.01 | 0.11 | 0.4 | 0.01 | 0.12 |
+| At 10% | 11 | 0.11 | 0.20 | **25** | 0.18 | **0.33** |
+| At 30% | 24 | 0.12 | 0.24 | **46** | 0.24 | **0.43** |
+| f32 | 2.7 | 0.03 | 0.13 | 3.9 | 0.05 | 0.15 |
+| FP8 | 9.7 | 0.06 | 0.27 | 14 | 0.13 | 0.31 |
+| 30,000 experts at 0.2% | 0.7 | 0.01 | 0.12 | 0.5 | 0.01 | 0.14 |
+| Transposed columns | 7.1 | 0.06 | **0.60** | 5.8 | 0.07 | 0.69 |
+| Boxes of 64 bytes | 3.5 | 0.06 | **1.06** | 4.2 | 0.11 | 0.97 |
+
+None of these gaps was closed. Dense steps take twice as long with AVX2, which needs about 30 instructions to expand a group of digits, where AVX-512 has one.
+For tiny boxes I tried to sum without vectors, and to reduce once for all tiles ("Sum tiny boxes without vectors, and reduce once"). That gained a tenth for them, and lost over a quarter for narrow columns and four axes, so it was reverted.
+Their time is spread over listing the boxes, comparing their strides and waiting for one line in each array.

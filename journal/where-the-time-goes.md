@@ -52,7 +52,7 @@ A sparse pause must read the arrays once, which takes 0.27 s at twice the rate o
 1. **A sync of 2% is four times its limit, and bound by cores and memory.** The slowest trainer's compare and the slowest reader's pause are 3.9 of the 4.1 s. Links and disks are nearly idle. Both passes must get cheaper.
 2. **The commit has no tail of its own, since it is the trainers' tail.** The typical trainer host waits 1.7 s for the slowest. A quarter of a trainer host's busy time in the compare is its store's, which is receiving, serving keepers and reading earlier versions back.
 3. **Saving can't keep up when versions follow each other at once.** Version 3 was saved after 173 s. Two slow stores' disks were busy for all of that time.
-4. **At 30%, two slow stores hold up all 96 machines,** which wait for two thirds of the time. The surplus bytes suggest that writers had other stores copy whole chains from those two, which loads them further. That is not traced.
+4. **At 30%, two slow stores hold up all 96 machines,** which wait for two thirds of the time. The surplus bytes suggest that writers had other stores copy whole chains from those two, which loads them further ([more](slow-stores.md)).
 5. **A first version spends 23 s after its commit,** on a tail of staging and on the pause, which reads everything back from a spill file.
 
 ## Release 0.6 on the same machines
@@ -111,6 +111,6 @@ Wheels of 694d1db4 and of 0.6 ran once each, in that order, on the same 96 VMs o
 | First version, s | 87.8 | 79.2 |
 | Its block, s, and its stagers' CPU-s | 0.54, 1,983 | **3.1, 3,696** |
 
-- **A sync of 2% is a tenth shorter, and still over three times its limit.** The pause has halved, but staging now ends later after the commit, which takes back much of that. The slowest block has hardly moved.
+- **A sync of 2% is a tenth shorter, and still over three times its limit.** The pause has halved, but staging now ends later after the commit, which takes back much of that ([why](early-announcements.md)). The slowest block has hardly moved.
 - **The first version costs stagers nearly twice the processor time, and blocks the trainer for longer.** Stores still send 2.8 models. All three were [traced later](first-version.md).
 - An earlier pair of runs was lost: the first machine's report was too large for one fetch from all, and I gave the machines back before I saw that.

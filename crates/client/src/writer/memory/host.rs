@@ -17,15 +17,17 @@ const MIN_EXTENTS_PER_THREAD: usize = 2;
 const MAX_EXTENTS_PER_THREAD: usize = 16;
 /// More threads than this only wait for memory.
 const MAX_THREADS: usize = 16;
-/// What a long compare adds to its threads' niceness. On full cores its deltas would otherwise wait for it, while the
-/// readers' links are idle. See `journal/early-announcements.md`.
+/// What a long compare adds to its threads' niceness, if its host's ranks have over so many threads for each core. Its deltas
+/// would otherwise wait for it, while the readers' links are idle. See `journal/early-announcements.md`.
 const COMPARE_NICENESS: i32 = 8;
+const CROWDED_THREADS_PER_CORE: f64 = 1.5;
 
 /// The memory of a writer whose arrays the host can address.
 pub struct HostMemory {
     layout: Arc<Layout>,
     plan: SnapshotPlan,
     threads: usize,
+    is_crowded: bool,
     extents: Arc<Extents>,
 }
 
@@ -46,7 +48,7 @@ impl HostMemory {
         drop(Memory::private(plan.bytes() as usize)?);
         let extent = |index| Ok((index, Pages::new(Memory::private(layout.extent(index).len as usize)?)));
         let extents = layout.extents_of(rank).map(extent).collect::<Result<Vec<_>>>()?;
-        let threads =
+        let (threads, is_crowded) =
             threads_for(plan.bytes(), layout.bytes() / u64::from(hosts.max(1)), environment.threads());
         let populate = |share: &[(u32, Arc<Pages>)]| {
             let share = share.to_vec();
@@ -54,16 +56,18 @@ impl HostMemory {
         };
         join_all(extents.chunks(extents.len().div_ceil(threads).max(1)).map(populate)).await;
         let extents = Extents(extents.into_iter().map(|(index, pages)| (index, pages.into())).collect());
-        Ok(Self { layout, plan, threads, extents: extents.into() })
+        Ok(Self { layout, plan, threads, is_crowded, extents: extents.into() })
     }
 }
 
-/// A rank's threads. It has the same share of its host's cores as of a host's bytes.
-fn threads_for(bytes: u64, host_bytes: u64, cores: usize) -> usize {
+/// A rank's threads, and whether they crowd its cores. It has the same share of its host's cores as of a host's bytes.
+fn threads_for(bytes: u64, host_bytes: u64, cores: usize) -> (usize, bool) {
     let extents = bytes as usize / MAX_EXTENT_BYTES;
-    let share = (cores as f64 * bytes as f64 / host_bytes.max(1) as f64).round() as usize;
-    let wanted = share.clamp(extents / MAX_EXTENTS_PER_THREAD, extents / MIN_EXTENTS_PER_THREAD);
-    wanted.min(cores).clamp(1, MAX_THREADS)
+    let share = cores as f64 * bytes as f64 / host_bytes.max(1) as f64;
+    let wanted =
+        (share.round() as usize).clamp(extents / MAX_EXTENTS_PER_THREAD, extents / MIN_EXTENTS_PER_THREAD);
+    let threads = wanted.min(cores).clamp(1, MAX_THREADS);
+    (threads, threads as f64 > CROWDED_THREADS_PER_CORE * share)
 }
 
 impl WriterMemory for HostMemory {
@@ -91,7 +95,7 @@ impl WriterMemory for HostMemory {
         let all = || for_each_on_threads(self.threads.min(extents.len()), extents.iter(), compare);
         // A whole copy is far ahead of any link, and with one full extent for each thread there is little to overlap.
         let bytes: u64 = extents.iter().map(|index| layout.extent(*index).len).sum();
-        if update.wants_delta && bytes > (self.threads * MAX_EXTENT_BYTES) as u64 {
+        if self.is_crowded && update.wants_delta && bytes > (self.threads * MAX_EXTENT_BYTES) as u64 {
             giving_way(all)
         } else {
             all()
@@ -153,10 +157,11 @@ mod tests {
 
     #[test]
     fn ranks_share_their_hosts_cores() {
-        let threads = |mib: u64, ranks: u64, cores| threads_for(mib << 20, (ranks * mib) << 20, cores);
+        let threads = |mib: u64, ranks: u64, cores| threads_for(mib << 20, (ranks * mib) << 20, cores).0;
         assert_eq!([4, 16, 64, 256].map(|cores| threads(520, 8, cores)), [1, 2, 8, 8]);
         assert_eq!([0, 100, 256, 1 << 20].map(|mib| threads(mib, 1, 32)), [1, 1, 4, MAX_THREADS]);
         assert_eq!([2, 8].map(|pinned_to| threads(2048, 8, pinned_to)), [2, 4]);
+        assert_eq!([4, 8, 64].map(|cores| threads_for(520 << 20, 4160 << 20, cores).1), [true, false, false]);
     }
 
     #[test]
