@@ -322,10 +322,11 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         return [self._session[1].model if self._session else None, self._loaded, self._fingerprint]
 
     def progress(self, version: int) -> dict[str, str | int | None]:
-        """The model that is planned for, the version that is loaded, and whether this one is on its way."""
+        """The models that are read and planned for, the loaded version, and whether this one is coming."""
         return {
             "loaded": self._loaded,
             "model": self._session[1].model if self._session and self._load else None,
+            "reads": self.served()[0],
             "staging": self._follower is not None and self._follower.is_pulling(version),
         }
 

@@ -245,7 +245,7 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
 
     def _check_ours(self, workers: list[dict[str, Any]], version: int, *or_else: int | None) -> None:
         wanted = self._init.model, version
-        if any((it["model"], it["loaded"]) != wanted and it["loaded"] not in or_else for it in workers):
+        if any((it["reads"], it["loaded"]) != wanted and it["loaded"] not in or_else for it in workers):
             raise reshard.Conflict(
                 f"another trainer has updated vLLM meanwhile, so it doesn't serve version {version} of model "
                 f"{self._init.model!r}; give each server one trainer at a time"

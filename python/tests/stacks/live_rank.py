@@ -149,6 +149,10 @@ def sleep_and_wake(rank: int, level: int) -> None:
     now.engine.is_asleep = False
 
 
+def progress(rank: int, version: int) -> dict:
+    return now.engine.progress(version)
+
+
 def served(rank: int) -> tuple[bool, int | None]:
     """Whether it is ready, and its version."""
     return not now.engine.torn, now.engine.served()[1]

@@ -212,6 +212,14 @@ def test_a_cache_that_is_made_after_the_first_update_is_left_to_the_loader(ranks
     assert ways(ranks) == [way] * 2
 
 
+def test_a_trainer_is_told_of_an_update_that_has_ended_the_map(ranks, following, model):
+    step = following(llama(0))
+    ranks.run(live_rank.cache)
+    step(version := step.publish(), compares=False)
+    told = [(it["reads"], it["loaded"]) for it in ranks.run(live_rank.progress, version)]
+    assert ways(ranks) == ["reload"] * 2 and told == [(model, version)] * 2
+
+
 def test_a_sleep_within_an_update_ends_it(ranks, following):
     step = following(llama(0))
     ranks.run(rank.receive, step.publish())

@@ -23,7 +23,7 @@ from .tape import leaves
 DEPTH = 6
 #: The engines' own attributes that change as they serve, and that have nothing of the weights. An engine may
 #: unmap its cache for an update.
-PASSED_OVER = {"kv_cache", "punica_wrapper", "online_quantization_time", "_reshard_bias"}
+PASSED_OVER = {"kv_cache", "lora_manager", "punica_wrapper", "online_quantization_time", "_reshard_bias"}
 PASSED_OVER |= {"_forward_method", "attn_boundary", "ffn_boundary"}
 #: A digest takes so much of a tensor at a time.
 CHUNK_BYTES = 1 << 21
