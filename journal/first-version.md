@@ -47,6 +47,8 @@ So all three hops are full from start to end, and **a link that idles never make
 
 **No change gains much alone.** Early announcements are of no use while the uploads take the link, and a free link is of little use while requests wait for the wrong extents. The aim of 1.0 is missed in these runs.
 
+A quarter of `halvard-delta`, with 16 reader hosts on 94 Mbit/s and TLS, took 0.85 of its bound against 1.29 for release 0.6, in one run each. Its extents are too small for most of these rules, so that gain is the code's.
+
 ## The rules
 
 - **An extent of 4 MiB or more is announced with its first copy.** A host then takes the stores' extents in turn.
@@ -71,6 +73,19 @@ That took a tenth off the context switches. And its task no longer wakes itself 
 
 **The block** was one machine. In a later run of 96, thirty trainer hosts were blocked for 0.21 to 0.65 s, one for 1.2 s and one for 4.5 s. No profile was taken on that one.
 On two others the stores spent over half of the next seconds on clearing fresh pages, which these VMs must first get from their hosts.
+
+## `bulk` with TLS
+
+It takes 0.73 of the time of 0.6 on a quiet machine, where 0.45 is wanted, and nothing here changes that. A third of it took 6 CPU-s for each GB of the model on the busy machine, spread thinly:
+
+| Role | CPU-s for each GB of the model | The largest parts |
+|---|---|---|
+| Writers | 0.85 | The snapshot, and TLS |
+| Stores | 2.0 | The kernel's copy 14%, checksums 12%, the cipher 9% |
+| Two stagers | 2.0 | The cipher 13%, the kernel's copy 11%, the cells' sums 11%, two of rustls's copies 8% |
+| Their readers | 1.2 | Two sums, and the copy |
+
+No part is over a tenth of the whole. By count each byte crosses the memory bus about twenty times. Sums that are taken inside the stager's and the reader's copies would save four of those, and weren't built.
 
 ## The real job
 
