@@ -1,6 +1,7 @@
 """A step with a NaN, or with a weight that has become infinite, reaches no reader."""
 
 import math
+import threading
 
 import pytest
 import torch
@@ -88,6 +89,35 @@ def test_an_infinity_that_no_store_can_judge_is_refused(own_cluster, model):
             Publisher(store, model, source).publish()
         source["w"][7] = 1
         assert Publisher(store, model, source).publish().wait() == first + 1
+
+
+def test_a_mask_is_judged_once_the_stores_are_back(own_cluster, model):
+    with reshard.connect(own_cluster.url, delta=False) as store, reshard.connect(own_cluster.url) as other:
+        store.wait_saved(model, Publisher(other, model, weights(0)).publish().wait())
+        publisher = Publisher(store, model, weights(1))
+        for index in range(3):
+            own_cluster.kill(index)
+        (back := threading.Timer(1, lambda: list(map(own_cluster.restart, range(3))))).start()
+        try:
+            assert publisher.publish().wait() == 2
+        finally:
+            back.join()
+
+
+def test_an_infinity_is_judged_by_the_version_that_is_newest_at_the_publish(store, model):
+    store.configure(model, retain=9)
+    diverged = weights(0)
+    diverged["b"][0, 0] = math.inf
+    for source in (weights(0), diverged):
+        Publisher(store, model, source, allow_nonfinite=True).publish().wait()
+    with reshard.connect(delta=False) as late:
+        publisher = Publisher(late, model, diverged | {"added": torch.ones(3)})
+        reverted = store.revert(model, 1)
+        assert_refused(publisher, "b", "infinite")
+        publisher = Publisher(late, model, weights(1) | {"added": torch.ones(3)})
+        for version in (reverted, 2):
+            store.remove(model, version)
+        publisher.publish().wait()
 
 
 @pytest.mark.parametrize("delta", [True, False])

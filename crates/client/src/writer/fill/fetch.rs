@@ -118,7 +118,7 @@ impl Fetcher {
                 return Ok(accepted);
             }
         }
-        Err(Error::not_found(format!("no store gives extent {index} of the newest version")))
+        Err(Error::unavailable(format!("no store gives extent {index} of the newest version")))
     }
 
     fn goal(&self, layout: Hash, publish: PublishId) -> Goal {

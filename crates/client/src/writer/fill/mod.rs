@@ -1,18 +1,19 @@
 //! Filling a new rank's snapshot from the model's newest version, so that its first publish sends deltas too.
 //!
-//! A fill is never needed, and never trusted: a delta is offered only if the bytes that it was made from have its
+//! A fill for deltas is never needed, and never trusted: a delta is offered only if the bytes that it was made from have its
 //! parent's digest. An extent that isn't filled goes whole. See `journal/filling-the-snapshot.md`.
 
 mod fetch;
 mod origin;
 mod sluice;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use reshard_base::{Error, Result};
+use reshard_base::{Error, ErrorKind, Result};
 use reshard_memory::Memory;
 use reshard_plan::{Checksums, Sum};
+use reshard_wire::Selector;
 use tokio::{
     sync::{mpsc, oneshot},
     task::JoinSet,
@@ -30,6 +31,10 @@ use super::{
 const AT_ONCE_ONE_IN: usize = 8;
 const MIN_AT_ONCE: usize = 2;
 const MAX_AT_ONCE: usize = 8;
+/// How long a fill that judges waits before it asks again.
+const JUDGE_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// Unlike `Latest`, this passes over a version that has been removed.
+const NEWEST: Selector = Selector::After(0);
 
 /// What the old bytes are wanted for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -90,10 +95,13 @@ impl Fill {
         let sample = (extents.len() / AT_ONCE_ONE_IN).clamp(MIN_AT_ONCE, MAX_AT_ONCE);
         let (sender, filled) = mpsc::unbounded_channel();
         let gate = Arc::new(Mutex::new(Some((inlet, sender))));
+        // All ranks must make their origin of one version, but an infinity is judged by whichever is newest now.
+        let version = |number| if purpose == Purpose::Deltas { Selector::Number(number) } else { NEWEST };
         let filler = Arc::new(Filler {
             rank: rank.clone(),
+            launch: launch.clone(),
             fetcher: Fetcher::new(rank.clone(), &launch.model),
-            origin: in_other_layout.map(|number| Origin::new(rank.clone(), launch.clone(), number)),
+            origin: in_other_layout.map(|number| Origin::new(rank.clone(), launch.clone(), version(number))),
             purpose,
             gate: gate.clone(),
             waiting: Mutex::new(spread(&extents, sample).into_iter()),
@@ -134,6 +142,7 @@ impl Fill {
 /// What a fill's workers share.
 struct Filler {
     rank: Arc<Rank>,
+    launch: Launch,
     fetcher: Fetcher,
     origin: Option<Origin>,
     purpose: Purpose,
@@ -145,7 +154,11 @@ impl Filler {
     async fn work(self: Arc<Self>) {
         let mut spare = None;
         while let Some(index) = self.take_next() {
-            match self.fill(index, spare.take()).await {
+            let filled = match self.fill(&self.fetcher, self.origin.as_ref(), index, spare.take()).await {
+                Err(_) if self.purpose == Purpose::Judging => self.insist(index).await,
+                filled => filled,
+            };
+            match filled {
                 Ok(pages) => spare = Pages::into_memory(pages),
                 Err(error) => {
                     tracing::debug!(%error, "extent {index} of the snapshot isn't filled");
@@ -159,15 +172,34 @@ impl Filler {
         self.waiting.lock().next()
     }
 
+    /// Tries until the newest version gives the extent, or is lost. A publish can't do without it, and ends the wait.
+    async fn insist(&self, index: u32) -> Result<Arc<Pages>> {
+        loop {
+            tokio::time::sleep(JUDGE_AGAIN_AFTER).await;
+            let fetcher = Fetcher::new(self.rank.clone(), &self.launch.model);
+            let newest = Origin::new(self.rank.clone(), self.launch.clone(), NEWEST);
+            match self.fill(&fetcher, Some(&newest), index, None).await {
+                Err(error) if error.kind != ErrorKind::NotFound => {}
+                filled => return filled,
+            }
+        }
+    }
+
     /// Gives pages that the next extent can be fetched into.
-    async fn fill(&self, index: u32, spare: Option<Memory>) -> Result<Arc<Pages>> {
+    async fn fill(
+        &self,
+        fetcher: &Fetcher,
+        origin: Option<&Origin>,
+        index: u32,
+        spare: Option<Memory>,
+    ) -> Result<Arc<Pages>> {
         let len = self.rank.layout.extent(index).len as usize;
         let memory = spare.filter(|spare| spare.len() == len).map_or_else(|| Memory::private(len), Ok)?;
-        let Some(origin) = &self.origin else {
+        let Some(origin) = origin else {
             let (memory, sums) = self.read(index, memory).await?;
             return self.put_in(Pages::new(memory), Filled::new(index, Some(sums))).await;
         };
-        let (mut memory, has_all) = origin.read(&self.fetcher, index, memory, self.purpose).await?;
+        let (mut memory, has_all) = origin.read(fetcher, index, memory, self.purpose).await?;
         let gate = self.gate.clone();
         let sum = move || {
             gate.lock().iter().for_each(|(inlet, _)| inlet.tamper(&mut memory));

@@ -3,11 +3,14 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use reshard_base::{Error, Result, timing::PEER_PATIENCE};
 use reshard_memory::Memory;
 use reshard_plan::{Checksums, Translation};
-use reshard_wire::{Footprint, PublishId, Selector};
+use reshard_wire::{
+    ExtentId, Footprint, PublishId, Selector,
+    message::{CatalogRequest, CatalogResponse},
+};
 use tokio::sync::OnceCell;
 
 use super::{Purpose, fetch::Fetcher};
@@ -32,19 +35,22 @@ pub(super) struct Origin {
     rank: Arc<Rank>,
     launch: Launch,
     /// The version that it is made of.
-    number: u64,
+    version: Selector,
     source: OnceCell<Result<(Info, Arc<Translation>)>>,
 }
 
 impl Origin {
-    pub fn new(rank: Arc<Rank>, launch: Launch, number: u64) -> Self {
-        Self { rank, launch, number, source: OnceCell::new() }
+    pub fn new(rank: Arc<Rank>, launch: Launch, version: Selector) -> Self {
+        Self { rank, launch, version, source: OnceCell::new() }
+    }
+
+    async fn info(&self) -> Result<Info> {
+        self.launch.store.info(&self.launch.model, self.version.clone(), PEER_PATIENCE).await
     }
 
     async fn source(&self) -> Result<&(Info, Arc<Translation>)> {
         let find = async || {
-            let Launch { store, model, .. } = &self.launch;
-            let info = store.info(model, Selector::Number(self.number), PEER_PATIENCE).await?;
+            let info = self.info().await?;
             let (old, new) = (info.layout.clone(), self.rank.layout.clone());
             Ok((info, self.rank.session.environment.blocking(|| Translation::new(old, new).into()).await))
         };
@@ -74,7 +80,12 @@ impl Origin {
         for number in 0..plan.parcel_count() {
             let parcel = plan.parcel(number);
             let out = unfilled.split_off_mut(..parcel.len as usize).expect("parcels tile the buffer");
-            parcels.push(fetcher.packed(info, parcel.extent, plan.gather(number), out));
+            let extent = ExtentId { publish: info.version.publish, index: parcel.extent };
+            let read = fetcher.packed(info, parcel.extent, plan.gather(number), out);
+            parcels.push(read.or_else(async move |error| match purpose {
+                Purpose::Deltas => Err(error),
+                Purpose::Judging => self.explain(extent, error).await,
+            }));
         }
         stream::iter(parcels).buffer_unordered(PARCELS_AT_ONCE).try_collect::<()>().await?;
         let fill = move || {
@@ -85,6 +96,15 @@ impl Origin {
             Ok((out, excerpt.lacking().is_empty()))
         };
         environment.blocking(fill).await
+    }
+
+    /// Fails with `NotFound` if the extent that no store gave is lost for good, and otherwise with `error`.
+    async fn explain(&self, extent: ExtentId, error: Error) -> Result<()> {
+        let is_lost =
+            self.rank.session.call(&CatalogRequest::IsLost(extent)).await? == CatalogResponse::Lost(true);
+        // A version that has just been deleted counts as lost too, and another has taken its place.
+        let is_newest = is_lost && self.info().await?.version.publish == extent.publish;
+        Err(if is_newest { Error::not_found("the newest version is lost") } else { error })
     }
 
     /// Gives the work that puts an extent on two stores, and makes it the parent of the first publish's.
