@@ -149,6 +149,7 @@ Each file says how it ended.
 - [A cut between vLLM's front end and its core left a serving replica unlisted](cut-between-front-end-and-core-ends-the-session.md)
 - [A cut-off keeper hides its failures](cut-off-keeper-hides-its-failures.md)
 - [A test of the quarantine could fail under load](cut-short-probe-counts-as-damage.md)
+- [A stream that a rollback has cut looks finished to Anthropic's client](cut-stream-looks-finished.md)
 - [A delta inherited silent damage beyond its base's parity](damage-beyond-parity-is-inherited.md)
 - [One damaged copy of a pinned version stopped the next job](damaged-copy-of-a-pin-stops-the-next-job.md)
 - [A bit flipped on an `http://` connection was imported](damaged-download-is-imported.md)
@@ -386,6 +387,7 @@ Each file says how it ended.
 - [One task of an inference array ended its siblings](inference-array-task-ends-its-siblings.md)
 - [A warning by SIGTERM ended an inference job's stagers](inference-jobs-stagers-end-at-a-warning.md)
 - [A model made in inference mode couldn't run its load hooks](inference-mode-state-dict-cannot-be-fetched.md)
+- [An infinity is judged by an outdated version, or by none after one try](infinity-judged-by-an-outdated-version.md)
 - [A restored voter passed for the original where files have no time of birth](inode-reuse-hides-a-restore.md)
 - [Repair took the trainer's room during an outage](insisting-repair-stalls-the-trainer.md)
 - [The upgrade guide's first step killed a running trainer](installing-the-new-wheel-kills-a-running-trainer.md)

@@ -107,6 +107,16 @@ def test_a_rollback_after_the_request_was_let_in_costs_it_the_answer(tokens):
     assert outcome(request(generating(*tokens), 10, gate=gate)) == (200, "done")
 
 
+def test_a_stream_that_names_its_events_names_the_error_too():
+    async def app(scope, receive, send):
+        await send({"type": "http.response.start", "status": 200, "headers": EVENTS})
+        for weights in (NEW, OLD):
+            RECORD.get().note(weights)
+            await send({"type": "http.response.body", "body": b"event: a\ndata: {}\n\n", "more_body": True})
+
+    assert outcome(request(app, 20))[1].startswith('event: a\ndata: {}\n\nevent: error\ndata: {"error"')
+
+
 def test_a_websocket_is_refused_at_its_handshake_or_closed():
     async def app(scope, receive, send):
         await send({"type": "websocket.accept"})

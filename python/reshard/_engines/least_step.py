@@ -163,7 +163,7 @@ class _Checking:
         self._scope, self._send, self._record = scope, send, record
         #: The headers, and whether they have been sent. They wait for the body, so that 503 stays possible.
         self._start: Scope | None = None
-        self._has_started = self._has_refused = False
+        self._has_started = self._has_refused = self._names_events = False
 
     async def __call__(self, message: Scope) -> None:
         if self._record.least is None and self._record.origin is None:
@@ -177,7 +177,7 @@ class _Checking:
             self._has_refused = True
             return await self._end(reason)
         if self._start is not None and not self._has_started:
-            self._has_started = True
+            self._has_started, self._names_events = True, message.get("body", b"").startswith(b"event:")
             await self._send(self._start)
         await self._send(message)
 
@@ -190,7 +190,9 @@ class _Checking:
             return await _refuse(self._scope, self._send, status, reason)
         is_events = dict(self._start["headers"]).get(b"content-type", b"").startswith(b"text/event-stream")
         event = (b"data: %s\n\n" if is_events else b"%s\n") % json.dumps(_error(status, reason)).encode()
-        await self._send({"type": "http.response.body", "body": event})
+        # Anthropic's clients pass over an event that has no name, and would take the answer for finished.
+        name = b"event: error\n" if self._names_events else b""
+        await self._send({"type": "http.response.body", "body": name + event})
 
 
 def _demanded(scope: Scope) -> int | None:
