@@ -28,3 +28,8 @@ So the step is a selector, and the entry that takes the hold resolves it. That l
 ## Several versions of one step
 
 A revert has its original's step, and a trainer that goes back to a checkpoint repeats steps with other weights. "The newest wins" would be a guess, and would make `rm` dangerous. The error lists the versions, with each one's run or its original.
+
+## Where a number stays
+
+`after=`, `changed_from=` and `Follower.wait` look a name up first, and then wait by its number. They take no hold on that version, so nothing is lost if it is deleted in between.
+An adapter's path takes only a number. Ranks don't confer about it and caches go by the path, and a step can come to mean another version once its first has been deleted.

@@ -113,8 +113,8 @@ class Choice(TypedDict):
     """The arguments with which a read names its version."""
 
     version: int | str | None
-    after: int | None
-    changed_from: int | None
+    after: int | str | None
+    changed_from: int | str | None
 
 
 class Deadline:

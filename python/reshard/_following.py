@@ -2,11 +2,14 @@
 
 from __future__ import annotations
 
-from typing import Literal, NamedTuple, get_args
+from typing import TYPE_CHECKING, Literal, NamedTuple, get_args
 
 from . import _native
-from ._arguments import TRANSFER_TIMEOUT, natural, refuse, seconds
+from ._arguments import TRANSFER_TIMEOUT, Deadline, refuse
 from ._closing import Closing
+
+if TYPE_CHECKING:
+    from ._store import Store
 
 #: What a load does with the requests that an engine is running.
 Running = Literal["recompute", "keep", "finish"]
@@ -62,9 +65,9 @@ class ReplicaStatus(NamedTuple):
 class Follower(Closing):
     """From `Store.follow`. It works in the background until it or its store is closed."""
 
-    def __init__(self, store: object, native: _native.Follower) -> None:
+    def __init__(self, store: Store, model: str, native: _native.Follower) -> None:
         # A store that nobody refers to closes all that it has opened.
-        self._store, self._native = store, native
+        self._store, self._model, self._native = store, model, native
         _RUNNING.add(self)
 
     def status(self) -> ReplicaStatus:
@@ -73,13 +76,14 @@ class Follower(Closing):
         last_update = None if update is None else ReplicaUpdate(*update)
         return ReplicaStatus(version, wanted, behind, ready, error, last_update)
 
-    def wait(self, version: int | None = None, *, timeout: float | None = None) -> int:
+    def wait(self, version: int | str | None = None, *, timeout: float | None = None) -> int:
         """Wait until the replica is ready, and return its version.
 
         With `version` it must have that one, or without a pin a later one. A `Timeout` names the obstacle.
         """
-        number = None if version is None else natural("version", version)
-        return self._native.wait(number, seconds(timeout, TRANSFER_TIMEOUT))
+        deadline = Deadline(timeout, TRANSFER_TIMEOUT)
+        number = None if version is None else self._store._number(self._model, version, deadline)
+        return self._native.wait(number, deadline.left())
 
     def close(self) -> None:
         """Stop following. The replica keeps its version, and stays as ready as it is."""

@@ -1,5 +1,6 @@
 """Reading versions."""
 
+import functools
 import math
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -45,9 +46,12 @@ class Reader(Closing):
         name: What `Store.readers` lists it as.
     """
 
-    def __init__(self, store: "Store", native: _native.Reader, arrays: _native.Arrays, name: str) -> None:
+    def __init__(
+        self, store: "Store", model: str, native: _native.Reader, arrays: _native.Arrays, name: str
+    ) -> None:
         self.name = name
         self._store = store  # Dropping the store would close this reader.
+        self._select = functools.partial(store._select, model)
         self._native = native
         self._arrays = arrays
 
@@ -70,8 +74,8 @@ class Reader(Closing):
         self,
         version: int | str | None = None,
         *,
-        after: int | None = None,
-        changed_from: int | None = None,
+        after: int | str | None = None,
+        changed_from: int | str | None = None,
         timeout: float | None = None,
     ) -> int:
         """Fill the arrays with one version, and return its number. If it fails, they are as they were.
@@ -89,8 +93,8 @@ class Reader(Closing):
         A failure leaves the arrays half written only in the rare cases that docs/guarantees.md lists, and
         `Reader.version` is then None.
         """
-        which = selector(version, after, changed_from)
-        deadline = Deadline(limit := read_timeout(timeout, which), 0)
+        which, limit = self._select(version, after, changed_from, timeout)
+        deadline = Deadline(limit, 0)
         while True:
             with self._stage(which, limit, lease=True) as staged:
                 try:
@@ -121,8 +125,8 @@ class Reader(Closing):
         self,
         version: int | str | None = None,
         *,
-        after: int | None = None,
-        changed_from: int | None = None,
+        after: int | str | None = None,
+        changed_from: int | str | None = None,
         wait: bool = True,
         lease: bool = False,
         timeout: float | None = None,
@@ -134,8 +138,7 @@ class Reader(Closing):
         The version stays held until it is closed, as by `Store.hold`. A caller that can stage again gives
         `lease=True`, so that it yields after 30 s to a publish that needs its room.
         """
-        which = selector(version, after, changed_from)
-        limit = read_timeout(timeout, which)
+        which, limit = self._select(version, after, changed_from, timeout)
         lease = flag("lease", lease)
         return (
             self._stage(which, limit, lease)

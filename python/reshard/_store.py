@@ -215,7 +215,7 @@ class Store(ClosingAfterCommits):
             native.keep_mirror()
         if assume is not None:
             native.assume(assume, arrays, deadline.left())
-        return Reader(self, native, arrays, name)
+        return Reader(self, model, native, arrays, name)
 
     def follow(
         self,
@@ -256,7 +256,7 @@ class Store(ClosingAfterCommits):
             assumed(assume),
             running_of(running),
         )
-        return Follower(self, self._native.follow(arguments))
+        return Follower(self, model, self._native.follow(arguments))
 
     def readers(self, model: str, *, timeout: float | None = None) -> list[ReaderStatus]:
         """Return the model's readers by name, each with the version that it has just confirmed.
@@ -306,23 +306,24 @@ class Store(ClosingAfterCommits):
         model: str,
         version: int | str | None = None,
         *,
-        after: int | None = None,
-        changed_from: int | None = None,
+        after: int | str | None = None,
+        changed_from: int | str | None = None,
         timeout: float | None = None,
     ) -> Held:
         """Keep a version from being deleted. It takes the arguments of `Reader.fetch`.
 
         The hold never expires. If this host is lost, the version stays until `reshard release`.
         """
-        return self._hold(model, selector(version, after, changed_from), "until closed", timeout)
+        which, limit = self._select(model, version, after, changed_from, timeout)
+        return self._hold(model, which, "until closed", limit)
 
     def lease(
         self,
         model: str,
         version: int | str | None = None,
         *,
-        after: int | None = None,
-        changed_from: int | None = None,
+        after: int | str | None = None,
+        changed_from: int | str | None = None,
         timeout: float | None = None,
     ) -> Held:
         """Like `hold`, for a caller that can read another version instead.
@@ -330,7 +331,8 @@ class Store(ClosingAfterCommits):
         Once this host has been silent for 30 s, the lease yields to a publish that needs its room, and it
         goes after an hour. Reads may then raise `NotFound`.
         """
-        return self._hold(model, selector(version, after, changed_from), "lease", timeout)
+        which, limit = self._select(model, version, after, changed_from, timeout)
+        return self._hold(model, which, "lease", limit)
 
     def _hold(
         self,
@@ -529,11 +531,23 @@ class Store(ClosingAfterCommits):
         """Open a reader for an adapter that has a `_listing`, or that serves no version."""
         arrays = examine(shards, writable=True)
         native = self._native.reader(_model(model), arrays, None, seconds(timeout, ASK_TIMEOUT))
-        return Reader(self, native, arrays, self._reader_name())
+        return Reader(self, model, native, arrays, self._reader_name())
 
     def _connect_arguments(self) -> dict[str, Any]:
         """What another process gives to `connect` for a store like this one. It has the credential."""
         return {"url": self._native.secret_url(), **self._options}
+
+    def _select(
+        self, model: str, version: object, after: object, changed_from: object, timeout: float | None
+    ) -> tuple[Selector, float]:
+        """What a read's arguments mean, and the seconds that looking up their names leaves it."""
+        deadline = Deadline(timeout, ASK_TIMEOUT)
+        bounds = [
+            self._number(model, it, deadline) if isinstance(it, str) else it for it in (after, changed_from)
+        ]
+        which = selector(version, *bounds)
+        has_asked = isinstance(after, str) or isinstance(changed_from, str)
+        return which, read_timeout(deadline.left() if has_asked and timeout is not None else timeout, which)
 
     def _number(self, model: str, version: int | str, deadline: Deadline) -> int:
         if isinstance(version, str):

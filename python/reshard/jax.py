@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from reshard import Commit, InvalidArgument, LastRead, Shard, Staged, Store, _native, _replica
 
-from ._arguments import flag, read_timeout, selector
+from ._arguments import flag
 from ._closing import Closing, ClosingAfterCommits
 from ._jax_votes import Calls
 
@@ -132,8 +132,8 @@ class Subscriber(Closing):
         self,
         version: int | str | None = None,
         *,
-        after: int | None = None,
-        changed_from: int | None = None,
+        after: int | str | None = None,
+        changed_from: int | str | None = None,
         timeout: float | None = None,
     ) -> tuple[int, Any]:
         """Return a version's number and a new tree. It takes the arguments of `Reader.fetch`.
@@ -152,8 +152,8 @@ class Subscriber(Closing):
                 found[-1].close()
                 # The next poll continues only work under its own selector, and a number means no other.
                 is_number = not isinstance(version, str | None)
-                which = selector(preferred if is_number else version, after, changed_from)
-                staged = self._reader._stage(which, read_timeout(timeout, which), True, preferred)
+                choice = preferred if is_number else version, after, changed_from
+                staged = self._reader._stage(*self._reader._select(*choice, timeout), True, preferred)
             held.push(staged._leave_vote)
             found.append(staged)
             return staged.version

@@ -43,6 +43,25 @@ def test_a_step_names_its_version_in_every_call(store, model):
     assert store.info(model, store.revert(model, "step:0")).reverted_to == 2
 
 
+def test_a_wait_may_begin_at_a_step(store, model):
+    publish(store, model, [10, 20])
+    store.pin(model, 1, "prod")
+    with store.reader(model, [Shard("w", np.zeros(4, np.int64))]) as reader:
+        assert (reader.fetch(after="step:10"), reader.fetch("prod", changed_from="step:20")) == (2, 1)
+        for call in (
+            reader.stage,
+            lambda **it: store.hold(model, **it),
+            lambda **it: store.lease(model, **it),
+        ):
+            with call(after="prod") as found:
+                assert found.version == 2
+            for version, since in [(None, {"after": "step:20"}), ("prod", {"changed_from": "step:10"})]:
+                with pytest.raises(reshard.Timeout):
+                    call(version=version, **since, timeout=0.1)
+            with pytest.raises(reshard.NotFound, match="highest step is 20"):
+                call(after="step:30")
+
+
 def test_a_step_that_several_versions_have_lists_them(store, model):
     publish(store, model, [10, 20])
     publish(store, model, [20])

@@ -16,9 +16,7 @@ from reshard._arguments import (
     Deadline,
     assumed,
     flag,
-    read_timeout,
     refuse,
-    selector,
 )
 from reshard._closing import Closing
 from reshard._fleet import group_name
@@ -107,7 +105,7 @@ class Subscriber(Closing):
             raise refuse("cast", "True, False or a function of a name", cast)
         self.missing_keys: list[str] = []
         self.unexpected_keys: list[str] = []
-        self._model, self._strict, self._team = model, strict, Team(group)
+        self._store, self._model, self._strict, self._team = store, model, strict, Team(group)
         self._team.check_name(model, name)
         self._compared_keys: int | None = None
         self._reads = False
@@ -153,8 +151,8 @@ class Subscriber(Closing):
         self,
         version: int | str | None = None,
         *,
-        after: int | None = None,
-        changed_from: int | None = None,
+        after: int | str | None = None,
+        changed_from: int | str | None = None,
         timeout: float | None = None,
     ) -> int:
         """Fill the target with one version, and return its number.
@@ -174,8 +172,8 @@ class Subscriber(Closing):
         self,
         version: int | str | None = None,
         *,
-        after: int | None = None,
-        changed_from: int | None = None,
+        after: int | str | None = None,
+        changed_from: int | str | None = None,
         lease: bool = False,
         timeout: float | None = None,
     ) -> StagedWeights:
@@ -226,9 +224,10 @@ class Subscriber(Closing):
                     earlier.close()
                 else:
                     look = self._target.look() if applies else self._target.look_to_stage()
-                deadline = Deadline(read_timeout(timeout, selector(**choice)), 0)
+                which, limit = self._store._select(self._model, **choice, timeout=timeout)
+                deadline = Deadline(limit, 0)
                 while True:
-                    staged = self._target.stage(look, choice, deadline, lease, preferred)
+                    staged = self._target.stage(look, which, deadline, lease, preferred)
                     unless_returned.push(staged._leave_vote)
                     if found := self._prepare(look, staged, deadline, applies=applies):
                         attempts.append(found)

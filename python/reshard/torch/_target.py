@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterable
 import torch
 
 from reshard import Info, InvalidArgument, LastRead, NotFound, Reader, Shard, Staged, Store, _native
-from reshard._arguments import TRANSFER_TIMEOUT, Choice, Deadline, selector
+from reshard._arguments import TRANSFER_TIMEOUT, Deadline, Selector
 from reshard._dtypes import name_of
 from reshard._files import FILE_PREFIX
 from reshard._info import file_size
@@ -179,13 +179,13 @@ class Target:
             self._open[1].let_go()
 
     def stage(
-        self, look: Look, choice: Choice, deadline: Deadline, lease: bool, preferred: int | None = None
+        self, look: Look, which: Selector, deadline: Deadline, lease: bool, preferred: int | None = None
     ) -> Staged:
         """Stage the target's boxes of those tensors that the version has."""
         while True:
             reader = self._opened()[0]
             try:
-                staged = reader._stage(selector(**choice), deadline.left(), lease, preferred)
+                staged = reader._stage(which, deadline.left(), lease, preferred)
             except (NotFound, InvalidArgument):
                 # The reader may have to be opened in another way for this version's tensors.
                 if (info := reader._misfit()) is None or self._is_matched(info):

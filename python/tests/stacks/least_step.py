@@ -41,7 +41,7 @@ def check(server, store, model: str, trainer: torch.nn.Module) -> None:
 
         def load(step):
             store.pin(model, f"step:{step}", "live", move=True)
-            follower.wait(step // 10)
+            follower.wait(f"step:{step}")
 
         load(10)
         assert named(complete(server, 10).json()) == [("1", 10)]
