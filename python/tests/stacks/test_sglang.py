@@ -348,7 +348,7 @@ def test_all_questions_that_come_during_a_step_go_in_one_message():
     async def ask() -> list:
         with mock.patch("reshard.sglang._serving.get_parallel"):
             replica = Replica(mock.MagicMock())
-        replica._schedulers = mock.AsyncMock(return_value=[mock.Mock()])
+        replica._schedulers = mock.AsyncMock(return_value=[mock.Mock(first_tokens=[])])
         await asyncio.gather(*(replica.recall() for _ in range(50)), replica.remember("a note"))
         return [it.args[0].note for it in replica._schedulers.call_args_list]
 
