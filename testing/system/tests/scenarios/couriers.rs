@@ -6,8 +6,8 @@ use reshard_client::Selector;
 use reshard_net::{Address, Endpoint};
 use reshard_session::{Lease, Session};
 use reshard_wire::{
-    PublishId,
-    message::{CatalogResponse, DataRequest, Heard, PeerResponse, Resolved},
+    HoldId, Manifest, PublishId,
+    message::{CatalogRequest, CatalogResponse, DataRequest, Heard, PeerResponse, Resolved},
 };
 
 use crate::{
@@ -77,22 +77,25 @@ async fn announcements_stand_for_the_manifest_only_where_they_equal_it() {
     let rig = Rig::launch(&[BOTH, STORE], &[]).await;
     publish_and_close(&rig).await;
     let right = hold_latest(&rig, None).await.resolved;
-    let (publish, whole) = (right.version.publish, encode(&right).len() as u64);
+    let publish = right.version.publish;
     let backwards = Vec::from_iter((2..right.manifest.extents.len() as u32).rev());
     let sound = Vec::from_iter(backwards.chunks(100).map(|some| right.manifest.only(some)));
     let mut stale = sound.clone();
     stale[1].extents[0].digest = Default::default();
     let other = PublishId { sequence: publish.sequence + 1, ..publish };
     let session = Session::new(Endpoint::new(rig.url().unwrap()).unwrap(), true, None);
-    for (publish, parts, is_enough) in
-        [(publish, &sound, true), (publish, &stale, false), (other, &sound, false)]
-    {
-        let (announced, before) =
-            ((Heard { publish, lacking: vec![0, 1] }, &parts[..]), rig.counters(0).await.catalog_bytes);
-        let lease = Lease::take_announced(&session, MODEL, Selector::Latest, Some(announced)).await.unwrap();
+    let heard = |publish| Heard { publish, lacking: vec![0, 1] };
+    for (publish, parts) in [(publish, &sound), (publish, &stale), (other, &sound)] {
+        let announced = Some((heard(publish), &parts[..]));
+        let lease = Lease::take_announced(&session, MODEL, Selector::Latest, announced).await.unwrap();
         assert_eq!(lease.resolved, right);
-        assert_eq!(rig.counters(0).await.catalog_bytes - before < whole, is_enough);
     }
+
+    let (model, selector, heard) = (MODEL.into(), Selector::Latest, Some(heard(publish)));
+    let request = CatalogRequest::Resolve { model, selector, hold: HoldId(1), by_node: false, heard };
+    let CatalogResponse::Resolved(rest) = session.call(&request).await.unwrap() else { panic!("no version") };
+    assert_eq!((rest.manifest.extents.len(), rest.abridged_from), (2, Some(right.manifest.hash())));
+    assert_eq!(Manifest::joined(sound.iter().chain([&rest.manifest])), right.manifest);
 }
 
 #[tokio::test(flavor = "multi_thread")]
