@@ -42,5 +42,7 @@ A chain keeps at most its extent's bytes, and 512 files, since a frozen extent's
 | After 60 versions of 0.5% | 0.68, which is the whole model, coded | 0.08 |
 | After 200 versions of 0.1% | 0.68 | 0.07 |
 
+On real processes, one run of `far-long-load` on a busy machine, the second read crossed 0.12 models in 2.0 s. With release 0.6 it crossed 0.67 in 9.6 s.
+
 A new leader hasn't heard of all bases, so at first it said nothing of them for 8 s. A load that began in that time, with five versions a second, lost the deltas of three extents in eight. Now it names those that it knows, and stores add them to the ones that they have.
 A site that is cut off while the leader changes still loses its deltas, as does a loader whose node restarts.

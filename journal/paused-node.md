@@ -33,6 +33,8 @@ These are virtual seconds of one sync, with the node paused at five moments of i
 | Beside the stores, whole | 0.17 | 4.8 to 5.1 | 1.4 to 1.7 |
 | 20 ms away, 2% changed | 0.34 | 5.1 to 5.4 | 1.6 to 2.0 |
 
+On real processes, in one run of `paused-node` on a busy machine, the two syncs with a paused node took 1.6 and 1.85 s, against 0.2.
+
 ## At a far site
 
 A reader without its node knew no keepers, so its own cuts crossed the link. On real processes, killing one node of twelve made a change cross 1.38 times, of which about 0.25 was that one reader's.

@@ -70,3 +70,13 @@ On real processes, `far-half-replaced --link-mbit 100` ran once on each side, on
 |---|---|---|
 | The others' syncs, against the undisturbed | 3.5 and 4.0 s, against 0.82 | 1.08 and 1.10 s, against 1.02 in a build that is less optimised |
 | Models that cross again, coded | 0.33 and 0.34 | 0.12 and 0.11 |
+
+`far-sick-keepers --link-mbit 25` ran once in the same way. The undisturbed sync took 0.91 s, and crossed 1.04 times with its headers.
+
+| A keeper | The others' sync, s | Crossings |
+|---|---|---|
+| Is killed | 0.90 | 1.12 |
+| Is paused | **1.52** | 1.24 |
+| Is left with a tenth of its link | **1.56** | 1.17 |
+| Stays so, in the next three syncs | 0.91 to 0.94 | 1.05 |
+| Stalls for ever longer, in four syncs | 1.18 in the median, and **1.47** at worst | 1.06 |

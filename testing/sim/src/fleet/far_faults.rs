@@ -43,11 +43,13 @@ impl Cost {
         sleep(Fleet::TRAINING_STEP + Duration::from_secs_f64(self.seconds / 3.0)).await;
     }
 
-    /// Checks that it has taken at most so many times as long as the `usual`, and has crossed 1.3 times at most.
-    fn check(self, usual: Self, most: f64, what: &str) {
+    /// Checks that it has taken less than so many times as long as the `usual`, and gives its crossings.
+    #[must_use]
+    fn check(self, usual: Self, most: f64, what: &str) -> f64 {
         let (time, crossings) = (self.seconds / usual.seconds, self.bytes / usual.bytes);
         println!("{what}: {time:.2} times {:.2} s, and {crossings:.2} crossings", usual.seconds);
-        assert!(time < most && crossings < 1.3, "{what}");
+        assert!(time < most, "{what}");
+        crossings
     }
 }
 
@@ -132,7 +134,7 @@ fn half_of_a_far_site_is_replaced_in_mid_sync() {
         println!("{time:.2} times {:.2} s, and {again:.3} models", usual.seconds);
         assert!(time < 1.5 && again < 0.2);
         fleet.read(gone.iter().copied(), Selector::Latest).await;
-        fleet.cost(ALL, async {}).await.check(usual, 1.3, "afterwards");
+        assert!(fleet.cost(ALL, async {}).await.check(usual, 1.3, "afterwards") < 1.1);
     });
 }
 
@@ -141,6 +143,7 @@ fn two_far_keepers_limp_by_degrees() {
     run_fleet(far_site(1, None, RATE), 0, async |fleet| {
         let usual = fleet.usual_cost().await;
         let story = async {
+            let mut crossings = 0.0;
             // Once they have been found slow, they cost next to nothing.
             for (tenths, most) in [(5, 1.75), (1, 1.75), (1, 1.5)] {
                 let limp = async {
@@ -149,8 +152,10 @@ fn two_far_keepers_limp_by_degrees() {
                         world().geography.set_rate(fleet.machine(it), Some(RATE * tenths / 10))
                     });
                 };
-                fleet.cost(2..HOSTS, limp).await.check(usual, most, &format!("{tenths} tenths"));
+                crossings += fleet.cost(2..HOSTS, limp).await.check(usual, most, &format!("{tenths} tenths"));
             }
+            // Their shares cross again in one sync or another.
+            assert!(crossings < 3.0 * 1.2);
         };
         tokio::select! {
             biased;
@@ -171,12 +176,12 @@ fn a_far_keeper_is_killed_in_mid_sync_and_another_is_paused() {
         // Its reader goes on without it.
         let (cost, _) =
             join(fleet.cost(1..HOSTS, kill), fleet.read([0], Selector::After(fleet.newest()))).await;
-        cost.check(usual, 1.5, "killed");
+        assert!(cost.check(usual, 1.5, "killed") < 1.3);
         let pause = async {
             usual.peak().await;
             world().node(fleet.machine(1)).unwrap().process.set_paused(true);
         };
-        fleet.cost(2..HOSTS, pause).await.check(usual, 1.75, "paused");
+        assert!(fleet.cost(2..HOSTS, pause).await.check(usual, 1.75, "paused") < 1.3);
     });
 }
 
