@@ -45,4 +45,5 @@ A chain keeps at most its extent's bytes, and 512 files, since a frozen extent's
 On real processes, one run of `far-long-load` on a busy machine, the second read crossed 0.12 models in 2.0 s. With release 0.6 it crossed 0.67 in 9.6 s.
 
 A new leader hasn't heard of all bases, so at first it said nothing of them for 8 s. A load that began in that time, with five versions a second, lost the deltas of three extents in eight. Now it names those that it knows, and stores add them to the ones that they have.
+When repair moved chains during the load, two extents of eight came whole: their new holder had only the recent deltas, and was asked first. A far keeper that is several versions behind now asks both holders for deltas before it takes an extent whole.
 A site that is cut off while the leader changes still loses its deltas, as does a loader whose node restarts.

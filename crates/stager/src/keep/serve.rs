@@ -254,8 +254,14 @@ impl Keep {
         if gap != wanted {
             self.fetch_from_stores(&job.between(Some(gap.0), gap.1), false).await;
         }
+        let (all, may_be_whole) = (job.between(Some(base), job.state()), may_be_whole && !has_state());
+        // A holder that has taken the chain over lacks its older deltas, and would send the extent. The other may have them.
+        let is_far_behind = job.goal.publish.sequence.abs_diff(base.sequence) > 1 && self.is_far(&job.extent);
+        if !has_path() && may_be_whole && is_far_behind && job.extent.is_delta {
+            self.fetch_from_stores(&all, false).await;
+        }
         if !has_path() {
-            self.fetch_from_stores(&job.between(Some(base), job.state()), may_be_whole && !has_state()).await;
+            self.fetch_from_stores(&all, may_be_whole).await;
         }
         *pathless = (!has_path()).then_some(wanted);
         match has_path() || has_state() {
