@@ -114,3 +114,24 @@ Wheels of 694d1db4 and of 0.6 ran once each, in that order, on the same 96 VMs o
 - **A sync of 2% is a tenth shorter, and still over three times its limit.** The pause has halved, but staging now ends later after the commit, which takes back much of that ([why](early-announcements.md)). The slowest block has hardly moved.
 - **The first version costs stagers nearly twice the processor time, and blocks the trainer for longer.** Stores still send 2.8 models. All three were [traced later](first-version.md).
 - An earlier pair of runs was lost: the first machine's report was too large for one fetch from all, and I gave the machines back before I saw that.
+
+## With coded bytes and early announcements
+
+### On one machine
+
+Release 0.6 and f2e8f2f7 ran in turn, three times each, on 32 AMD EPYC cores with every byte checked (`bench/scripts/phases.py`). The row of `real-ranks` is of 4c77d16d. A range is over the three runs' medians.
+
+| Workload | 0.6 | New | Goal |
+|---|---|---|---|
+| `real-slice`, first version at 2,000 Mbit/s, over the bound of 4.34 s | 2.17 to 2.27 | 1.24 to 1.25 | 1.0 |
+| `halvard-delta`, first version at 375 Mbit/s, over the bound of 5.59 s | 1.26 to 1.29 | **0.88 to 0.90** | 1.0 |
+| `columns`, versions 2 to 4, s | 2.16 to 2.30 | 1.56 to 1.63 | 1.8 times as fast as gloo, which didn't run |
+| `bulk` with TLS, in memory, s | 1.02 to 1.05 | 0.71 to 0.73 | 0.45 of 0.6's |
+| `bulk` on disk, with weights that shrink, s | 1.83 to 5.14 | 1.21 to 1.36 | |
+| `real-ranks` at 2%: sync, block and pause, ms | 208 to 220, 77 to 82, 54 to 58 | 185 to 203, 74 to 80, 31 to 41 | 0.8, 0.6 and 0.6 of 0.6's |
+
+The readers' processor time has fallen to a third for whole versions. The stagers' has risen by a fifth, in `columns` from 20 to 24 CPU-s and in `bulk` from 4.9 to 6.1, so they are now the largest cost there.
+
+### The question for 96 machines
+
+A busy loop in the shared connections is gone, whole bytes are coded, and deltas no longer wait behind the compare. One machine with idle cores shows little of the last. What do the three give the real job's first version, and its syncs at 2% and 10%?
