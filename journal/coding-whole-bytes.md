@@ -13,7 +13,7 @@ The entropy gives about 0.66 of the bytes. A hop with TLS costs both ends 0.9 to
 
 Only exponents are coded, in blocks of 64 KiB. A sample of 512 bytes picks the kind of float and ranks 16 exponents. Ranks pass through three rungs of two bits, so every step works on 64 elements at once. `crates/plan/src/floats/rungs.rs` has the bits.
 
-These are medians on one core of a busy Xeon with AVX-512, encoding from memory and decoding in the cache. The test `sizes_and_speeds` prints them. All three instruction sets give the same bytes.
+These are medians on one core of a busy Xeon with AVX-512, encoding from memory and decoding in the cache. The example `floats` of the crate `plan` prints them for a file, with the machine's best instruction set. All three instruction sets give the same bytes.
 
 | Bytes | Size | With zstd's four planes | AVX-512: in, out, GB/s | AVX2 | Portable |
 |---|---|---|---|---|---|

@@ -105,32 +105,3 @@ fn damage_gives_the_same_outcome_at_every_level_and_no_panic() {
         }
     }
 }
-
-/// `FILE=weights.safetensors cargo test --release -p reshard-plan --lib floats -- --ignored --nocapture`
-#[test]
-#[ignore = "a benchmark"]
-fn sizes_and_speeds() {
-    const LEN: usize = 256 << 20;
-    let file = std::env::var("FILE").map(|path| std::fs::read(path).unwrap()).map(|it| ("file".into(), it));
-    let made = FORMS.into_iter().map(|form| (format!("{form:?}"), weights(form, LEN / 16).repeat(16)));
-    for (name, plain) in file.into_iter().chain(made).chain([("random".into(), noise(LEN))]) {
-        for level in Level::all() {
-            let (mut coded, mut decoded) =
-                (vec![0; max_coded_len(4 * BLOCK_BYTES)], vec![0; 4 * BLOCK_BYTES]);
-            let (mut len, mut times) = (0, [Vec::new(), Vec::new()]);
-            for part in plain.chunks_exact(decoded.len()) {
-                let began = std::time::Instant::now();
-                len += encode_with(level, part, &mut coded);
-                times[0].push(began.elapsed());
-                decode_with(level, &coded, &mut decoded).unwrap();
-                times[1].push(began.elapsed() - times[0].last().copied().unwrap());
-            }
-            let [encode, decode] = times.map(|mut times| {
-                times.sort();
-                decoded.len() as f64 / times[times.len() / 2].as_secs_f64() / 1e9
-            });
-            let share = len as f64 / plain.len() as f64;
-            println!("{name}, {level:?}: {share:.4} of the size, {encode:.1} GB/s in, {decode:.1} GB/s out");
-        }
-    }
-}
