@@ -1,5 +1,6 @@
 //! The rules that keep a chain safe, each on one store and at a moment that real nodes can't be made to hit.
 
+mod climbs;
 mod flips;
 mod passes;
 

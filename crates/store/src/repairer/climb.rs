@@ -320,8 +320,9 @@ impl Repairer {
     ) -> Result<Chain, Fault> {
         let (mut has_parent, mut failure) = (ladder.ground.is_some(), None);
         for rung in ladder.rungs.iter().rev() {
-            // A put may be waiting for the few deltas that a chain lacks.
-            if ladder.ground.is_none() {
+            // A put may be waiting for the few deltas that a chain lacks. And a failed step is mostly one of many, since a
+            // source has dropped the chain meanwhile. They copy nothing, and hold up the repair of later versions.
+            if ladder.ground.is_none() && failure.is_none() {
                 sources.give_way(&self.chains.traffic).await;
             }
             // A damaged delta is replaced wherever it lies, but a new one is held to the limit as a writer's is.
