@@ -37,3 +37,15 @@ def test_the_same_files_always_get_the_same_whole_folder(store, model):
     (folder / "config.json").unlink()
     assert starting.start(model, {}, None, 8000, follows=False) == str(folder)
     assert (folder / "config.json").read_text() == "{}" and list(folder.parent.iterdir()) == [folder]
+
+
+def test_a_version_without_a_tokenizer_is_refused_if_the_server_needs_one(store, model):
+    def start_with(*names):
+        files = [Shard(f".files/{it}", np.frombuffer(b"{}", np.uint8)) for it in names]
+        with store.writer(model, [Shard("w", np.zeros(4, np.float32)), *files]) as writer:
+            writer.publish().wait()
+        return starting.start(model, {}, None, 8000, follows=False, needs_tokenizer=True)
+
+    with pytest.raises(SystemExit, match="without a tokenizer"):
+        start_with("config.json", "modeling.py")
+    assert Path(start_with("config.json", "tekken.json"), "tekken.json").exists()

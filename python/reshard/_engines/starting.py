@@ -25,6 +25,8 @@ STARTS_EMPTY = "RESHARD_INTERNAL_STARTS_EMPTY"
 OWN_CALL = "x-reshard-own-call"
 #: What `--model-loader-extra-config` may give to `reshard follow`.
 OPTIONS = ("pin", "name", "max_behind", "max_paused", "running", "timeout")
+#: With remote code, these are the files that a `Publisher` adds by itself.
+CONFIGS = ("config.json", "generation_config.json")
 #: The pause before a follower that was killed is started again.
 RESTART_S = 1.0
 PR_SET_PDEATHSIG = 1
@@ -32,7 +34,9 @@ PR_SET_PDEATHSIG = 1
 _PYTHON = [sys.executable, "-P", "-m"]
 
 
-def start(model: str, extra: object, host: str | None, port: int, *, follows: bool) -> str:
+def start(
+    model: str, extra: object, host: str | None, port: int, *, follows: bool, needs_tokenizer: bool = False
+) -> str:
     """Return a folder with the model's config and tokenizer. It waits for a first version.
 
     A process that `follows` has the replica's HTTP server, at this address.
@@ -45,6 +49,11 @@ def start(model: str, extra: object, host: str | None, port: int, *, follows: bo
     _run("follow", *flags, "--help")
     waits = [f"--{flag}={options[key]}" for key, flag in _OF_EXPORT.items() if key in options]
     folder = _files(model, waits)
+    if needs_tokenizer and all(it.name in CONFIGS or it.suffix == ".py" for it in folder.glob("[!.]*")):
+        raise SystemExit(
+            f"model {model!r} was published without a tokenizer; give its Publisher the tokenizer's files as "
+            "files=, or name a tokenizer in the server's own options"
+        )
     os.environ[STARTS_EMPTY] = "1"
     if follows:
         command = [*_PYTHON, __name__, str(os.getpid()), "follow", f"--engine={url}", *flags, "--", model]

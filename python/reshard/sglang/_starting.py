@@ -29,7 +29,10 @@ def _rewrite(args: Any) -> None:
     if option := next((it for it in UNFOLLOWABLE if getattr(args, it, None)), None):
         raise starting.refuse(f"--{option.replace('_', '-')}")
     model, extra = args.model_path, args.model_loader_extra_config
-    args.model_path = starting.start(model, extra, args.host, args.port, follows=not args.node_rank)
+    needs_tokenizer = not (args.tokenizer_path or args.skip_tokenizer_init)
+    args.model_path = starting.start(
+        model, extra, args.host, args.port, follows=not args.node_rank, needs_tokenizer=needs_tokenizer
+    )
     args.served_model_name = args.served_model_name or model
     args.load_format, args.model_loader_extra_config = "dummy", "{}"
     # That warm-up doesn't use `requests`, so it would be refused like any call before the first version.

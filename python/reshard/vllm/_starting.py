@@ -41,7 +41,15 @@ def _rewrite(args: Any) -> None:
             f"--load-format {starting.FORMAT} needs no other --weight-transfer-config; drop that"
         )
     model, follows = args.model_tag or args.model, not args.headless and args.api_server_count != 0
-    folder = starting.start(model, args.model_loader_extra_config, args.host, args.port, follows=follows)
+    needs_tokenizer = not (args.tokenizer or args.skip_tokenizer_init)
+    folder = starting.start(
+        model,
+        args.model_loader_extra_config,
+        args.host,
+        args.port,
+        follows=follows,
+        needs_tokenizer=needs_tokenizer,
+    )
     args.model = args.model_tag = folder
     args.served_model_name = args.served_model_name or [model]
     args.load_format, args.model_loader_extra_config = "dummy", {}
