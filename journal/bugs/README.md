@@ -716,6 +716,7 @@ Each file says how it ended.
 - [A revert that outwaited 256 deletions was acknowledged within one rack](revert-outwaits-the-list-of-deletions.md)
 - [No page said that `revert` can raise `Lost` after its commit](revert-raises-lost-after-its-commit.md)
 - [A revert made a sound store `FULL` again](revert-revives-an-old-refusal.md)
+- [A revert showed its original's timeline](revert-shows-its-originals-timeline.md)
 - [A revert stopped the only trainer's saves](revert-stops-the-only-trainers-saves.md)
 - [A large revert timed out by default](revert-times-out-while-stores-read.md)
 - [Reverts passed a quota's half of the catalog](reverts-fill-the-catalog-past-a-quotas-half.md)
@@ -825,6 +826,7 @@ Each file says how it ended.
 - [A voter's stand-in stayed a learner for ever](stand-in-stays-a-learner.md)
 - [The listener cancelled a job before its nodes had started](standby-cancels-before-its-nodes-start.md)
 - [No host stood by for minutes after a lost rack](standby-is-away-for-minutes-after-a-lost-rack.md)
+- [A server that started from the store asked for sentencepiece](start-from-the-store-lacks-a-tokenizer.md)
 - [A `state_dict()` that has parted from its module is published or filled in silence](state-dict-outlives-its-module.md)
 - [Following a module missed several kinds of state dict](state-dicts-that-still-dont-follow.md)
 - [`status` and `show` called every patched sync of an engine whole](status-calls-a-patched-sync-whole.md)
@@ -863,6 +865,7 @@ Each file says how it ended.
 - [Every update of a tied Gemma 2 or BLOOM raised](tied-model-breaks-vllm-update.md)
 - [A tied vLLM server dropped a trained head](tied-vllm-drops-the-trained-head.md)
 - [A `stage` that had timed out took a hold that never yields](timed-out-stage-holds-for-good.md)
+- [The timeline hid two waits](timeline-misleads-about-a-wait.md)
 - [A wait that times out confirms no reader of large shared memory](timeout-confirms-no-reader-of-large-shared-memory.md)
 - [`timeout` didn't end a wait inside one of torch's collectives](timeout-ignored-inside-a-collective.md)
 - [A `Timeout` quotes a failure that is over](timeout-quotes-a-failure-that-is-over.md)

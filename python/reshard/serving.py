@@ -119,6 +119,8 @@ class Followed(ABC):
     health_paths = frozenset({"/health", "/health_generate", "/ping"})
     #: Whether the adapter keeps what older weights have made from a request that demands a least step.
     _checks_steps = False
+    #: Whether it notes each version's first token. Otherwise the timeline can't wait for recomputed requests.
+    _sees_tokens = False
 
     def __init__(self, app: App, optional: bool = False) -> None:
         self._app, self._readiness = app, Readiness(optional)
@@ -227,6 +229,8 @@ class Followed(ABC):
             finally:
                 self._readiness.is_loading = False
             self._readiness.note_load(Loaded(update.model, update.version, update.fingerprint))
+            if recomputed and not self._sees_tokens:
+                first_tokens.note(str(update.version))
             return {"pause_s": time.monotonic() - start, "recomputed_tokens": recomputed or 0}
 
     async def _why_refused(self, scope: Scope) -> str | None:

@@ -104,3 +104,23 @@ def test_a_follower_tells_of_its_pause_its_first_token_and_its_engine(store, mod
             replica_that(model, lambda it: it["name"] == server.url and server.url in (it["trouble"] or ""))
     finally:
         server.close()
+
+
+def test_an_engine_that_tells_of_no_tokens_serves_after_its_pause(store, model, monkeypatch):
+    class Recomputing(ToyServer):
+        async def apply(self, update):
+            await super().apply(update)
+            return 7
+
+    monkeypatch.setattr(first_tokens, "_seen", {})
+    server = Recomputing(store)
+    try:
+        with (
+            store.follow(model, engine=server.url),
+            store.writer(model, [Shard("w", np.ones(SIZE, np.int32))]) as writer,
+        ):
+            writer.publish().wait()
+            done = replica_that(model, lambda it: it["is_followed"] and it["serving_ms"] is not None)
+            assert done["update"]["recomputed_tokens"] == 7
+    finally:
+        server.close()

@@ -340,7 +340,7 @@ impl Store {
     pub async fn sync_report(&self, version: &VersionInfo, timeout: Duration) -> Result<Option<SyncReport>> {
         let response = self.ask(CatalogRequest::Timeline { detail: Some(version.publish) }, timeout).await?;
         let syncs = expect!(response, CatalogResponse::Timeline(syncs) => syncs)?;
-        Ok(syncs.into_iter().find(|sync| sync.publish == version.publish))
+        Ok(syncs.into_iter().find(|sync| (sync.publish, sync.version) == (version.publish, version.number)))
     }
 
     /// The last syncs of a model that this leader saw, newest first, also of versions that have been deleted.

@@ -12,7 +12,7 @@ use reshard_base::{NodeId, Scope};
 use super::Step;
 use reshard_wire::{
     HostReport, MAX_SOURCES, PublishId, PublishReport, RankTimes, RankTrace, StagingReport, StagingState,
-    SyncReport, TrainerTrace,
+    SyncReport, TrainerTrace, VersionInfo,
     message::{Heartbeat, Receipt},
 };
 
@@ -65,6 +65,27 @@ impl Publishing {
     }
 }
 
+/// Names a version's sync. A revert has its original's publish, and a sync of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct SyncId {
+    publish: PublishId,
+    version: u64,
+}
+
+impl SyncId {
+    fn of(info: &VersionInfo) -> Self {
+        Self { publish: info.publish, version: info.number }
+    }
+
+    /// The last version with this publish that was committed by then, or else the first.
+    fn at(step: &Step, publish: PublishId, unix_ms: u64) -> Option<Self> {
+        let (model, first) = step.catalog.name_of(publish)?;
+        let later = step.catalog.models.get(model)?.versions.range(first..).rev().map(|(_, it)| &it.info);
+        let last = later.filter(|info| info.publish == publish).find(|info| info.time_ms <= unix_ms);
+        Some(Self { publish, version: last.map_or(*first, |info| info.number) })
+    }
+}
+
 #[derive(Debug)]
 struct Record {
     model: String,
@@ -80,11 +101,11 @@ struct Record {
 }
 
 impl Record {
-    /// An empty one, if the publish is a version.
-    fn new(step: &Step, start: Option<&Start>, publish: PublishId) -> Option<Self> {
-        let (model, version) = step.catalog.name_of(publish)?.clone();
-        let reshard_wire::VersionInfo { time_ms, footprint, step, .. } =
-            *step.catalog.version_of(publish)?.info;
+    /// An empty one, if the version exists.
+    fn new(step: &Step, start: Option<&Start>, SyncId { publish, version }: SyncId) -> Option<Self> {
+        let (model, _) = step.catalog.name_of(publish)?.clone();
+        let VersionInfo { time_ms, footprint, step, .. } =
+            *step.catalog.models.get(&model)?.versions.get(&version)?.info;
         let (publishing, trainer, hosts) = Default::default();
         let is_timed_here =
             start.and_then(|start| start.latest.get(&model)).is_none_or(|latest| version > *latest);
@@ -131,7 +152,7 @@ struct Start {
 pub(super) struct Timeline {
     start: Option<Start>,
     open: BTreeMap<PublishId, Publishing>,
-    records: BTreeMap<PublishId, Record>,
+    records: BTreeMap<SyncId, Record>,
 }
 
 impl Timeline {
@@ -169,7 +190,8 @@ impl Timeline {
         scope: &Scope,
     ) {
         for (publish, age_ms, staging) in &beat.condition.stagings {
-            let Some(record) = self.record(step, *publish).filter(|it| scope.has(&it.model)) else {
+            let asked_ms = step.unix_ms.saturating_sub(*age_ms);
+            let Some(record) = self.record(step, *publish, asked_ms).filter(|it| scope.has(&it.model)) else {
                 continue;
             };
             let room = match record.hosts.get(&beat.peer.id) {
@@ -190,11 +212,7 @@ impl Timeline {
                     whole_reason: told.or_else(|| record.hosts.get(&beat.peer.id)?.whole_reason.clone()),
                     host: beat.host.clone(),
                     address: beat.peer.address.clone(),
-                    asked_ms: if record.is_timed_here {
-                        step.unix_ms.saturating_sub(*age_ms).saturating_sub(record.time_ms)
-                    } else {
-                        0
-                    },
+                    asked_ms: if record.is_timed_here { asked_ms.saturating_sub(record.time_ms) } else { 0 },
                     staging: staging.clone(),
                 };
                 record.hosts.insert(beat.peer.id, report);
@@ -206,7 +224,8 @@ impl Timeline {
         let decided =
             self.open.extract_if(.., |publish, _| !matches!(step.catalog.outcome(*publish), Ok(None)));
         for (publish, publishing) in decided.collect::<Vec<_>>() {
-            if let Some(record) = self.record(step, publish) {
+            // That is the publish's first version, and no revert to it.
+            if let Some(record) = self.record(step, publish, 0) {
                 record.publishing = publishing.report(record.time_ms);
                 record.trainer = publishing.trace(record.time_ms);
             }
@@ -216,36 +235,38 @@ impl Timeline {
     pub fn tick(&mut self, step: &Step) {
         self.note_commits(step);
         let (mut newer, mut ranked) = (BTreeMap::<&str, usize>::new(), Vec::new());
-        for (_, publish) in self.newest_first() {
-            let place = newer.entry(&self.records[&publish].model).or_default();
-            ranked.push((*place, publish));
+        for (_, id) in self.newest_first() {
+            let place = newer.entry(&self.records[&id].model).or_default();
+            ranked.push((*place, id));
             *place += 1;
         }
         ranked.sort_by_key(|(place, _)| *place);
         let kept = ranked.partition_point(|(place, _)| *place < SYNCS_KEPT).min(SYNCS_KEPT_IN_ALL);
-        ranked[kept..].iter().for_each(|(_, publish)| drop(self.records.remove(publish)));
+        ranked[kept..].iter().for_each(|(_, id)| drop(self.records.remove(id)));
     }
 
     /// All that is remembered of the scope, newest first. `detail`, or else the newest that any host read, lists its hosts.
     pub fn report(&self, detail: Option<PublishId>, scope: &Scope) -> Vec<SyncReport> {
-        let publishes = self.newest_first().into_iter().map(|(_, publish)| publish);
-        let publishes = publishes.filter(|publish| scope.has(&self.records[publish].model));
-        let detail = detail.or(publishes.clone().find(|publish| !self.records[publish].hosts.is_empty()));
-        publishes.map(|publish| self.records[&publish].report(publish, Some(publish) == detail)).collect()
+        let records = self.newest_first().into_iter().map(|(_, id)| (id.publish, &self.records[&id]));
+        let records = records.filter(|(_, record)| scope.has(&record.model));
+        let detail = detail.or(records.clone().find(|(_, record)| !record.hosts.is_empty()).map(|it| it.0));
+        records.map(|(publish, record)| record.report(publish, Some(publish) == detail)).collect()
     }
 
-    fn newest_first(&self) -> Vec<(u64, PublishId)> {
-        let mut order: Vec<_> =
-            self.records.iter().map(|(publish, record)| (record.time_ms, *publish)).collect();
+    fn newest_first(&self) -> Vec<(u64, SyncId)> {
+        let mut order: Vec<_> = self.records.iter().map(|(id, record)| (record.time_ms, *id)).collect();
         order.sort_unstable_by_key(|entry| Reverse(*entry));
         order
     }
 
-    /// The publish's record, which is begun if it is a version.
-    fn record(&mut self, step: &Step, publish: PublishId) -> Option<&mut Record> {
-        if let Entry::Vacant(vacant) = self.records.entry(publish) {
-            vacant.insert(Record::new(step, self.start.as_ref(), publish)?);
+    /// The record of the version that the publish was at that time. It is begun if that version exists.
+    fn record(&mut self, step: &Step, publish: PublishId, unix_ms: u64) -> Option<&mut Record> {
+        let all = SyncId { publish, version: 0 }..=SyncId { publish, version: u64::MAX };
+        let id =
+            SyncId::at(step, publish, unix_ms).or_else(|| Some(*self.records.range(all).next_back()?.0))?;
+        if let Entry::Vacant(vacant) = self.records.entry(id) {
+            vacant.insert(Record::new(step, self.start.as_ref(), id)?);
         }
-        self.records.get_mut(&publish)
+        self.records.get_mut(&id)
     }
 }

@@ -55,7 +55,7 @@ def attach(_: None, manager: Any) -> None:
 
 class Followed(serving.Followed):
     health_paths = serving.Followed.health_paths | {"/ready"}
-    _checks_steps = True
+    _checks_steps = _sees_tokens = True
 
     async def __call__(self, scope: serving.Scope, receive: Receive, send: Send) -> None:
         if scope["type"] == "lifespan":

@@ -24,7 +24,7 @@ BEFORE_LOAD: list[Callable[[serving.Update], None]] = []
 class Followed(serving.Followed):
     """For `vllm serve --middleware reshard.vllm.Followed`. The server is unready until it has a version."""
 
-    _checks_steps = True
+    _checks_steps = _sees_tokens = True
 
     def engine(self, scope: serving.Scope) -> Replica:
         client = scope["app"].state.engine_client

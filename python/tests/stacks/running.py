@@ -114,7 +114,9 @@ def check(server, store, model: str, trainer: torch.nn.Module, running: str) -> 
                 break
             assert len(spans) > 1 or worst_error((PROMPT, tokens, values, versions), references) < TOLERANCE
         if running == "recompute":
-            traced = replica_that(model, lambda it: "recomputing" in it["phases"])
+            traced = replica_that(
+                model, lambda it: "recomputing" in it["phases"] and it["serving_ms"] is not None
+            )
             assert traced["serving_ms"] == traced["update"]["marks"]["first_token_ms"]
             print(traced)
 

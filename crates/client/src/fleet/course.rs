@@ -11,6 +11,9 @@ use tokio::time::Instant;
 
 use super::listing::Target;
 
+/// How long after a trouble's end an update still notes it.
+const TROUBLE_RECALLED_FOR: Duration = Duration::from_secs(2);
+
 /// A point of an update. Passing it again changes nothing, so the time of a retry counts where it failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Point {
@@ -33,13 +36,22 @@ pub(super) struct Updates {
     /// When the write began that is under way. Its version is known only at its end.
     pub write_began: Option<Instant>,
     trouble: Option<String>,
+    /// The last trouble, and when it ended, unless an update has noted it.
+    unnoted: Option<(String, Option<Instant>)>,
     /// Grows with each change.
     pub edits: u64,
 }
 
 impl Default for Updates {
     fn default() -> Self {
-        Self { opened: Instant::now(), last: VecDeque::new(), write_began: None, trouble: None, edits: 0 }
+        Self {
+            opened: Instant::now(),
+            last: VecDeque::new(),
+            write_began: None,
+            trouble: None,
+            unnoted: None,
+            edits: 0,
+        }
     }
 }
 
@@ -59,6 +71,23 @@ impl Updates {
         }
     }
 
+    /// The first update to begin during a trouble, or as it ends, has waited for that.
+    fn take_trouble(&mut self, at: Instant) -> Option<String> {
+        let (trouble, end) = self.unnoted.take()?;
+        end.is_none_or(|end| at < end + TROUBLE_RECALLED_FOR).then_some(trouble)
+    }
+
+    fn set_trouble(&mut self, trouble: Option<String>) {
+        if self.trouble == trouble {
+            return;
+        }
+        match &trouble {
+            Some(trouble) => self.unnoted = Some((trouble.clone(), None)),
+            None => self.unnoted.iter_mut().for_each(|(_, end)| *end = Some(Instant::now())),
+        }
+        (self.trouble, self.edits) = (trouble, self.edits + 1);
+    }
+
     /// The points before it that were left out are passed at the same time.
     pub fn pass(&mut self, version: u64, point: Point, at: Instant) {
         let ms = self.ms(at);
@@ -67,7 +96,9 @@ impl Updates {
                 self.last.pop_front();
             }
             let marks = Marks { asked_ms: ms, ..Marks::default() };
-            self.last.push_back((UpdateTrace { version, marks, ..Default::default() }, Instant::now()));
+            let note =
+                self.take_trouble(at).map(|trouble| Course::note(&format!("before it asked, {trouble}")));
+            self.last.push_back((UpdateTrace { version, marks, note, ..Default::default() }, Instant::now()));
             self.edits += 1;
         }
         self.edit(version, |UpdateTrace { marks, .. }| {
@@ -144,11 +175,7 @@ impl Tracer {
 
     /// Notes what keeps a follower from following, or that nothing does.
     pub fn set_trouble(&self, trouble: Option<&str>) {
-        let trouble = trouble.map(Course::note);
-        self.with(|updates| {
-            updates.edits += u64::from(updates.trouble != trouble);
-            updates.trouble = trouble;
-        });
+        self.with(|updates| updates.set_trouble(trouble.map(Course::note)));
     }
 }
 
@@ -174,6 +201,23 @@ mod tests {
         let [staged_ms, paused_ms, loaded_ms] = [Some(30); 3];
         let marks = Marks { asked_ms: 10, staged_ms, paused_ms, loaded_ms, first_token_ms: None };
         assert_eq!(updates.course().updates, [UpdateTrace { version: 1, marks, ..Default::default() }]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_update_notes_the_trouble_that_it_has_waited_for() {
+        let mut updates = Updates::default();
+        let note = |updates: &mut Updates, version| {
+            updates.pass(version, Point::Asked, Instant::now());
+            updates.course().updates.pop().unwrap().note
+        };
+        for (version, wait) in [(1, Duration::ZERO), (3, TROUBLE_RECALLED_FOR)] {
+            updates.set_trouble(Some("the engine is down".into()));
+            updates.set_trouble(None);
+            tokio::time::advance(wait).await;
+            let expected = wait.is_zero().then_some("before it asked, the engine is down");
+            assert_eq!(note(&mut updates, version).as_deref(), expected);
+            assert_eq!(note(&mut updates, version + 1), None);
+        }
     }
 
     #[tokio::test(start_paused = true)]

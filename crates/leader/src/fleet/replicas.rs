@@ -187,7 +187,7 @@ impl<'a> Replicas<'a> {
         whole
     }
 
-    /// It also gives the rank's update to this version, and the first from there on that it has loaded.
+    /// It also gives the rank's update to this version, and the first from there on that it has served.
     fn rank(
         &self,
         line: &Line<'a>,
@@ -196,7 +196,7 @@ impl<'a> Replicas<'a> {
     ) -> (Standing, [Option<&'a UpdateTrace>; 2]) {
         let (_, mut from_here) = line.history.around(commit.version);
         let own = from_here.clone().next().filter(|update| update.version == commit.version);
-        let served = from_here.find(|update| update.marks.loaded_ms.is_some());
+        let served = from_here.find(|update| update.serving_ms().is_some());
         let origin_ms = commit.time_ms.or(own.map(|update| update.marks.asked_ms)).unwrap_or(0);
         let since = |ms: u64| ms.saturating_sub(origin_ms);
         let (absence, ended_ms) = line.absence.filter(|_| served.is_none()).unzip();

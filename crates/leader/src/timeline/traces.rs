@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use reshard_base::{Error, Result, Scope};
 use reshard_wire::{
-    ModelTrace, PublishId, SyncTrace,
+    ModelTrace, SyncTrace,
     limits::check_name,
     message::{CatalogResponse, TraceQuery},
 };
 
-use super::{Record, SYNCS_KEPT, Timeline};
+use super::{Record, SYNCS_KEPT, SyncId, Timeline};
 use crate::{
     Step,
     fleet::{Commit, Fleets, Replicas, Traced},
@@ -46,7 +46,7 @@ impl Timeline {
 
     fn summary(&self, step: &Step, model: &str, replicas: &Replicas) -> ModelTrace {
         let last = self.syncs_of(step, model).into_values().rev().take(SYNCS_SUMMARIZED);
-        let mut syncs = self.syncs(step, replicas, last.map(|publish| (publish, None))).into_iter();
+        let mut syncs = self.syncs(step, replicas, last.map(|id| (id, None))).into_iter();
         let is_served = |sync: &SyncTrace| sync.serving.most_ms.is_some();
         let newest = syncs.next();
         let served = newest.as_ref().filter(|it| !is_served(it)).and_then(|_| syncs.find(is_served));
@@ -74,12 +74,11 @@ impl Timeline {
             Some(number) => {
                 Some(known.get(&number).copied().map_or_else(|| stored(step, model, number), Ok)?)
             }
-            None => known.last_key_value().map(|(_, publish)| *publish),
+            None => known.last_key_value().map(|(_, id)| *id),
         };
-        let others = known.into_values().rev().filter(|publish| with_history && Some(*publish) != chosen);
+        let others = known.into_values().rev().filter(|id| with_history && Some(*id) != chosen);
         let others = others.take(UPDATES_IN_A_HISTORY / replicas.traced().max(1));
-        let wanted =
-            chosen.map(|publish| (publish, Some(listed))).into_iter().chain(others.map(|it| (it, None)));
+        let wanted = chosen.map(|id| (id, Some(listed))).into_iter().chain(others.map(|it| (it, None)));
         let (deaths, recent_deaths) = replicas.deaths();
         Ok(ModelTrace {
             model: model.to_owned(),
@@ -92,12 +91,13 @@ impl Timeline {
     }
 
     /// The model's last versions, with those that are remembered though they have been deleted.
-    fn syncs_of(&self, step: &Step, model: &str) -> BTreeMap<u64, PublishId> {
+    fn syncs_of(&self, step: &Step, model: &str) -> BTreeMap<u64, SyncId> {
         let stored =
             step.catalog.models.get(model).into_iter().flat_map(|it| it.visible().rev().take(SYNCS_KEPT));
         let remembered = self.records.iter().filter(|(_, record)| record.model == model);
-        let remembered = remembered.map(|(publish, record)| (record.version, *publish));
-        let all = BTreeMap::from_iter(remembered.chain(stored.map(|it| (it.info.number, it.info.publish))));
+        let remembered = remembered.map(|(id, _)| *id);
+        let all = remembered.chain(stored.map(|it| SyncId::of(&it.info)));
+        let all = BTreeMap::from_iter(all.map(|id| (id.version, id)));
         all.into_iter().rev().take(SYNCS_KEPT).collect()
     }
 
@@ -106,19 +106,19 @@ impl Timeline {
         &self,
         step: &Step,
         replicas: &Replicas,
-        wanted: impl Iterator<Item = (PublishId, Option<usize>)>,
+        wanted: impl Iterator<Item = (SyncId, Option<usize>)>,
     ) -> Vec<SyncTrace> {
         let (mut syncs, mut commits) = (Vec::new(), Vec::new());
-        for (publish, listed) in wanted {
-            let unrecorded = Record::new(step, self.start.as_ref(), publish)
-                .filter(|_| !self.records.contains_key(&publish));
-            let Some(record) = self.records.get(&publish).or(unrecorded.as_ref()) else { continue };
+        for (id, listed) in wanted {
+            let unrecorded =
+                Record::new(step, self.start.as_ref(), id).filter(|_| !self.records.contains_key(&id));
+            let Some(record) = self.records.get(&id).or(unrecorded.as_ref()) else { continue };
             let time_ms = record.is_timed_here.then_some(record.time_ms);
             commits.push(Commit { version: record.version, time_ms, listed: listed.unwrap_or(1) });
             let mut trainer = record.trainer.clone();
             trainer.iter_mut().filter(|_| listed.is_none()).for_each(|trainer| trainer.ranks.clear());
             syncs.push(SyncTrace {
-                sync: record.report(publish, listed.is_some()),
+                sync: record.report(id.publish, listed.is_some()),
                 step: record.step,
                 gap: None,
                 trainer,
@@ -135,11 +135,11 @@ impl Timeline {
     }
 }
 
-/// The publish of a version that is older than those which the timeline has.
-fn stored(step: &Step, model: &str, number: u64) -> Result<PublishId> {
+/// The sync of a version that is older than those which the timeline has.
+fn stored(step: &Step, model: &str, number: u64) -> Result<SyncId> {
     let found = step.catalog.model(model)?;
     match found.resolve(&reshard_wire::Selector::Number(number)) {
-        Ok(number) => Ok(found.versions[&number].info.publish),
+        Ok(number) => Ok(SyncId::of(&found.versions[&number].info)),
         Err(error) if number == 0 || number > found.latest => Err(error),
         Err(error) => Err(Error::not_found(format!(
             "{}; the leader remembers only the last {SYNCS_KEPT} syncs of a model since its election",

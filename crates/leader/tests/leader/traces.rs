@@ -323,3 +323,43 @@ fn a_report_with_too_much_is_refused() {
     reader.report.course = Course { trouble: Some(Course::note(&"é".repeat(500))), ..Default::default() };
     reader.tell(&mut rig);
 }
+
+#[test]
+fn a_revert_has_a_sync_of_its_own() {
+    let mut rig = rig();
+    let mut reader = Reader::open(&mut rig, 1, |_| {});
+    for version in [1, 2] {
+        publish(&mut rig, version);
+        pass(&mut rig, 100);
+        reader.update(&rig, version, &[10, 0, 10]).tell(&mut rig);
+    }
+    rig.send(crate::reverts::revert(1, 1));
+    rig.confirm_all();
+    pass(&mut rig, 700);
+    let awaited = sync(&mut rig, 3);
+    assert_eq!((awaited.sync.version, &awaited.trainer, awaited.serving.serving), (3, &None, 0));
+    reader.update(&rig, 3, &[10, 0, 10]).tell(&mut rig);
+    let syncs = of_model(&mut rig, MODEL, None).unwrap().syncs;
+    let times = Vec::from_iter(syncs.iter().map(|it| (it.sync.version, it.serving.all_ms)));
+    assert_eq!(times, [(3, Some(700)), (2, Some(100)), (1, Some(100))]);
+}
+
+#[test]
+fn a_replica_that_still_recomputes_doesnt_serve() {
+    let mut rig = rig();
+    let mut follower = Reader::open(&mut rig, 1, |it| it.follower = Some(Aim::Newest));
+    publish(&mut rig, 1);
+    pass(&mut rig, 300);
+    follower.update(&rig, 1, &[100, 100, 100]).report.course.updates[0].recomputed_tokens = 7;
+    follower.tell(&mut rig);
+    pass(&mut rig, 2000);
+    let waiting = sync(&mut rig, 1);
+    assert_eq!(waiting.serving.serving, 0);
+    assert_eq!(causes(&waiting), ["r1: it has been computing 7 tokens again for 2.00 s"]);
+
+    // Its requests were aborted, so that no token came.
+    publish(&mut rig, 2);
+    pass(&mut rig, 100);
+    follower.update(&rig, 2, &[10, 0, 10]).tell(&mut rig);
+    assert_eq!(sync(&mut rig, 1).serving.all_ms, Some(2400));
+}

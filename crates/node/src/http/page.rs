@@ -117,7 +117,7 @@ fn timeline(syncs: &[SyncReport], explained: Option<&SyncReport>) -> Markup {
             (headings(&["Model", "Version", "Committed", "", "Publish", "Last rank", "Median", "Slowest", "Changed", "Stored", "Hosts", "Stores sent", "Relayed", "Read whole by"]))
             @for sync in syncs {
                 @let (before, after) = reach(sync);
-                tr.chosen[explained.is_some_and(|explained| explained.publish == sync.publish)] {
+                tr.chosen[explained.is_some_and(|explained| std::ptr::eq(explained, sync))] {
                     td.name { (model::link(&sync.model)) }
                     td { a href={ "/?sync=" (sync.publish.group) "." (sync.publish.sequence) } { (sync.version) } }
                     td { (time(sync.time_ms)) }

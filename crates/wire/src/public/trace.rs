@@ -81,7 +81,7 @@ pub struct UpdateTrace {
 impl UpdateTrace {
     /// When the replica served the version. Requests that compute their cache again get nothing before the first token.
     pub fn serving_ms(&self) -> Option<u64> {
-        self.marks.first_token_ms.filter(|_| self.recomputed_tokens > 0).or(self.marks.loaded_ms)
+        if self.recomputed_tokens > 0 { self.marks.first_token_ms } else { self.marks.loaded_ms }
     }
 }
 
@@ -132,7 +132,7 @@ pub struct ReplicaTrace {
     pub overtaken_by: Option<u64>,
     /// The earlier version that it was still taking at the commit.
     pub busy_with: Option<u64>,
-    /// Until when its last phase has lasted, unless it has loaded the version.
+    /// Until when its last phase has lasted, unless it has served the version.
     pub until_ms: u64,
     /// Why it says no more, unless it served before that.
     pub absence: Option<Absence>,
@@ -164,7 +164,9 @@ impl ReplicaTrace {
             }
         }
         let last = if *recomputed_tokens > 0 { Phase::Recomputing } else { Phase::Idle };
-        spans.extend(marks.first_token_ms.map(|to| (last, from, to.max(from))));
+        let is_recomputing = last == Phase::Recomputing && marks.loaded_ms.is_some();
+        let end = marks.first_token_ms.or(is_recomputing.then_some(self.until_ms));
+        spans.extend(end.map(|to| (last, from, to.max(from))));
         spans.split_off(usize::from(!self.is_counted))
     }
 
@@ -204,7 +206,12 @@ impl ReplicaTrace {
             (Phase::Waiting, false) => format!("it has been waiting {time} {awaited}"),
             (Phase::Paused, true) => format!("it paused for {time}"),
             (Phase::Paused, false) => format!("it has been paused for {time}"),
-            (Phase::Recomputing | Phase::Idle, _) => format!("it computed {tokens} tokens again for {time}"),
+            (Phase::Recomputing | Phase::Idle, true) => {
+                format!("it computed {tokens} tokens again for {time}")
+            }
+            (Phase::Recomputing | Phase::Idle, false) => {
+                format!("it has been computing {tokens} tokens again for {time}")
+            }
         }];
         let busy_with = self.busy_with.filter(|_| phase == Phase::Unasked);
         parts.extend(busy_with.map(|version| format!("it was busy with version {version}")));
