@@ -18,8 +18,8 @@ def register() -> None:
     if "reshard" not in WeightTransferEngineFactory._registry:
         WeightTransferEngineFactory.register_engine("reshard", "reshard.vllm.engine", "Engine")
     from ._adapter_calls import extend_adapter_calls
+    from ._cache_scales import extend_dummy_loader
     from ._core import extend_core
-    from ._dummy import extend_dummy_loader
     from ._starting import extend_command
 
     extend_adapter_calls()

@@ -17,7 +17,7 @@ from reshard._engines.errand import PATIENCE_S, Errand
 from reshard._engines.least_step import Weights
 from reshard.serving import Update
 
-from . import _reload
+from . import _cache_scales, _reload
 from ._adapters import adapters_of, staged_fingerprint
 from ._draft import drafts_of
 from ._log import logger
@@ -43,7 +43,7 @@ def extend_worker() -> None:
     replace(Worker, "initialize_from_config", _find_drafts)
     replace(Worker, "remove_lora", _remove_adapter)
     replace(Worker, "reload_weights", _reloading)
-    replace(Worker, "reset_weights", _overwriting)
+    replace(Worker, "reset_weights", _resetting)
     replace(Worker, "sleep", _sleep)
     replace(Worker, "wake_up", _wake_up)
     Worker.reshard_add_adapter = _add_adapter
@@ -99,6 +99,12 @@ def _overwriting(worker: Worker, call: Callable[[], T]) -> T:
     return call()
 
 
+def _resetting(worker: Worker, call: Callable[[], None]) -> None:
+    restore = _cache_scales.saved(worker.weight_transfer_engine.model)
+    _overwriting(worker, call)
+    restore()
+
+
 def _reloading(worker: Worker, call: functools.partial[T]) -> T:
     result, engine = _overwriting(worker, call), worker.weight_transfer_engine
     engine.void.clear()
@@ -121,10 +127,12 @@ def _remove_adapter(worker: Worker, call: functools.partial[bool]) -> bool:
 
 
 def _sleep(worker: Worker, call: functools.partial[None]) -> None:
-    worker.weight_transfer_engine.is_asleep = True
-    worker.weight_transfer_engine.void_map()
-    if arguments_of(call)["level"] > 1:
-        engine = worker.weight_transfer_engine
+    engine, is_deep = worker.weight_transfer_engine, arguments_of(call)["level"] > 1
+    if is_deep and not engine.is_asleep:
+        engine.on_waking = _cache_scales.saved(engine.model, *(it.model for it in engine.drafts))
+    engine.is_asleep = True
+    engine.void_map()
+    if is_deep:
         engine.forget_weights(but_for=_reload.preserved(engine.model, engine.model_config))
     call()
 
@@ -132,7 +140,10 @@ def _sleep(worker: Worker, call: functools.partial[None]) -> None:
 def _wake_up(worker: Worker, call: functools.partial[None]) -> None:
     call()
     if (tags := arguments_of(call)["tags"]) is None or "weights" in tags:
-        worker.weight_transfer_engine.is_asleep = False
+        engine = worker.weight_transfer_engine
+        if engine.on_waking is not None:
+            engine.on_waking()
+        engine.is_asleep, engine.on_waking = False, None
 
 
 def _begin(worker: Worker, method: str, *arguments: Any) -> bool:

@@ -68,6 +68,8 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
     step: int | None = None
     #: Whether vLLM has unmapped the model's memory, so that to touch it would end the process.
     is_asleep = False
+    #: Gives the model back what a deep sleep has discarded, and no version has.
+    on_waking: Callable[[], None] | None = None
     #: The waiting part of the next call, if the core has started it.
     errand: Errand | None = None
     _session: tuple[reshard.Store, InitInfo] | None = None

@@ -141,12 +141,18 @@ def sleep_and_wake(rank: int, level: int) -> None:
     """A deep sleep loses the weights."""
 
     def sleep(level):
-        for it in now.engine.model.parameters() if level > 1 else ():
-            it.data.zero_()
+        for model in (now.engine.model, *(it.model for it in now.engine.drafts)) if level > 1 else ():
+            for it in model.parameters():
+                it.data.zero_()
 
     worker = SimpleNamespace(weight_transfer_engine=now.engine)
     _worker._sleep(worker, functools.partial(sleep, level=level))
-    now.engine.is_asleep = False
+    _worker._wake_up(worker, functools.partial(lambda tags: None, tags=None))
+
+
+def reset_weights(rank: int) -> None:
+    worker = SimpleNamespace(weight_transfer_engine=now.engine)
+    _worker._resetting(worker, functools.partial(scribble_on_all, rank))
 
 
 def progress(rank: int, version: int) -> dict:
@@ -174,6 +180,11 @@ def add_draft(rank: int) -> None:
     _worker._find_drafts(
         SimpleNamespace(weight_transfer_engine=now.engine, model_runner=runner), lambda: None
     )
+
+
+def unloaded_scales(rank: int) -> list[str]:
+    """A layer that is built in FP8, where the checkpoint has it plain, keeps negative ones."""
+    return [name for name, it in now.draft.named_parameters() if "weight_scale" in name and it.min() < 0]
 
 
 def unlike_a_cold_start_with_a_draft(rank: int, checkpoint: Path, **options) -> list[str]:

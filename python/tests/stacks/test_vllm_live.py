@@ -183,6 +183,15 @@ def test_a_sleep_voids_the_map_until_two_updates_have_none_between_them(ranks, f
     assert step() == [] and "reload" not in ways(ranks)
 
 
+def test_the_scales_of_the_kv_cache_outlast_a_loss_of_the_weights(ranks, following):
+    """This format has them as parameters, which no version writes."""
+    step = following(dense(0), "fp8-channel")
+    ranks.run(live_rank.sleep_and_wake, 2)
+    assert step() == []
+    ranks.run(live_rank.reset_weights)
+    assert step() == []
+
+
 @pytest.mark.parametrize("on_gpu", [False, True])
 def test_all_weights_are_written_again_after_another_has_called_the_loader(ranks, following, on_gpu):
     step = following(llama(0), on_gpu=on_gpu)

@@ -1,8 +1,9 @@
-"""A dummy start fills every tensor with noise, including some that no checkpoint or version ever writes."""
+"""The scales of the KV cache, which no version writes. A dummy start, a deep sleep and a reset lose them."""
 
 from __future__ import annotations
 
 import functools
+from collections.abc import Callable
 from typing import Any
 
 import torch
@@ -20,13 +21,23 @@ def extend_dummy_loader() -> None:
 
     @functools.wraps(theirs)
     def ours(loader: Any, model: torch.nn.Module, *arguments: Any, **keywords: Any) -> None:
-        scales = _cache_scales(model) if names_reshard(get_current_vllm_config_or_none()) else []
-        defaults = [it.clone() for it in scales]
+        restore = saved(model) if names_reshard(get_current_vllm_config_or_none()) else saved()
         theirs(loader, model, *arguments, **keywords)
-        for scale, default in zip(scales, defaults, strict=True):
-            scale.copy_(default)
+        restore()
 
     DummyModelLoader.load_weights = ours
+
+
+def saved(*models: torch.nn.Module) -> Callable[[], None]:
+    """Return the call that gives the scales of these models their present values again."""
+    copies = [(it, it.to("cpu", copy=True)) for model in models for it in _cache_scales(model)]
+
+    @torch.inference_mode()
+    def restore() -> None:
+        for scale, copy in copies:
+            scale.copy_(copy)
+
+    return restore
 
 
 def _cache_scales(model: torch.nn.Module) -> list[torch.Tensor]:
