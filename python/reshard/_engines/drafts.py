@@ -21,7 +21,7 @@ import torch
 import reshard
 from reshard._torch.streams.slices import Reads, sliced
 from reshard._torch.tensors.dtypes import dtype_of
-from reshard._torch.tensors.frozen import is_within
+from reshard._torch.tensors.frozen import declared, is_within
 
 from . import progress
 from .staging import buffers_for
@@ -62,6 +62,16 @@ class Draft(abc.ABC):
         """The engine's whole update of it."""
 
     @contextlib.contextmanager
+    def keeping(self, paths: Collection[str]) -> Iterator[None]:
+        """In the block these modules count as shared, so that they need no tensor and stay as they are."""
+        shared = self.shared
+        self.shared = [*shared, *(it for it in paths if not is_within(it, shared))]
+        try:
+            yield
+        finally:
+            self.shared = shared
+
+    @contextlib.contextmanager
     def shielded(self) -> Iterator[None]:
         """In the block its loader finds the shared modules, and what it gives them goes nowhere."""
         with contextlib.ExitStack() as stack:
@@ -85,9 +95,12 @@ class DraftLoad:
     def __init__(self, drafts: Sequence[Draft], info: reshard.Info, log: logging.Logger) -> None:
         self._tensors = info.tensors
         self._reads: dict[Draft, dict[str, Reads]] = {}
+        self._frozen: dict[Draft, list[str]] = {}
         for draft in drafts:
             if reads := _reads_of(draft, info):
-                draft.check(info, reads)
+                self._frozen[draft] = _frozen_copies(draft, info, reads)
+                with draft.keeping(self._frozen[draft]):
+                    draft.check(info, reads)
                 self._reads[draft] = reads
             elif draft.is_void:
                 raise reshard.InvalidArgument(
@@ -134,7 +147,8 @@ class DraftLoad:
         """Load the buffers, or else the whole tensors that `tensor` gives for their names."""
         for draft, reads in self._reads.items():
             given = ((name, tensor(name) if tensor else self._buffered(it)) for name, it in reads.items())
-            draft.load(progress.noting(given))
+            with draft.keeping(self._frozen[draft]):
+                draft.load(progress.noting(given))
             draft.is_void = False
 
     def _buffered(self, reads: Reads) -> torch.Tensor:
@@ -187,6 +201,13 @@ def _reads_of(draft: Draft, info: reshard.Info) -> dict[str, Reads]:
         it.is_whole |= it.is_kept()
         it.boxes = [tuple((0, length) for length in it.shape)] if it.is_whole else it.boxes
     return {name: it for name, it in reads.items() if it.boxes}
+
+
+def _frozen_copies(draft: Draft, info: reshard.Info, read: Collection[str]) -> list[str]:
+    """Its own copies of an embedding or a head that the version leaves out, as on a pipeline's last stage."""
+    left_out = {found[0] for it in declared(info) if (found := OF_THE_TARGET.search(it))}
+    left_out -= {found[0] for it in read if (found := OF_THE_TARGET.search(it))}
+    return [path for path, _ in draft.model.named_modules() if path.rpartition(".")[2] in left_out]
 
 
 def misfit(info: reshard.Info, reason: object) -> reshard.InvalidArgument:

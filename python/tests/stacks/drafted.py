@@ -16,6 +16,7 @@ from reshard.torch import Publisher
 from . import models
 
 PROMPT = [5, 17, 300]
+FROZEN = "model.embed_tokens"
 
 
 def _qwen3_next(seed: int, **changes) -> torch.nn.Module:
@@ -34,6 +35,10 @@ FAMILIES = {"glm": models.glm, "deepseek": models.deepseek, "qwen3_next": _qwen3
 
 def is_drafts(name: str) -> bool:
     return name.startswith(("mtp.", "model.layers.2."))
+
+
+def is_trained(name: str) -> bool:
+    return not name.startswith(FROZEN)
 
 
 def tensors(family: str, seed: int, folder: Path) -> dict[str, torch.Tensor]:

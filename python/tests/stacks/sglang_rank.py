@@ -160,6 +160,12 @@ def _state(model: torch.nn.Module) -> dict[str, torch.Tensor]:
     return {path: it.view(-1).view(torch.uint8) for path, it in plain.items()}
 
 
+def unloaded_scales() -> list[str]:
+    """A layer that is built in FP8, where the checkpoint has it plain, keeps negative ones."""
+    parameters = _with_draft(now.model, now.draft_worker).named_parameters()
+    return [name for name, it in parameters if "weight_scale" in name and it.min() < 0]
+
+
 def unlike_a_cold_start(folder: Path) -> list[str]:
     runner = _cold_start(folder)
     cold = _with_draft(runner.model, now.draft and _draft_worker(runner, **now.draft | {"folder": folder}))

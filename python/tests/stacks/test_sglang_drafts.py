@@ -28,11 +28,10 @@ class Following:
         self.state = drafted.tensors(family, 1, self._folder / "cold")
         self._run(rank.boot, start, on_gpu, {"folder": start} | draft)
 
-    def step(self, chosen=lambda _: True) -> str:
+    def step(self, chosen=lambda _: True, **options) -> str:
         """Return how the next update writes."""
-        with Publisher(
-            self._store, self._model, {k: it for k, it in self.state.items() if chosen(k)}
-        ) as publisher:
+        state = {name: it for name, it in self.state.items() if chosen(name)}
+        with Publisher(self._store, self._model, state, **options) as publisher:
             self._run(rank.load, self._run(rank.stage, self._model, publisher.publish().wait()))
         return self._run(rank.way)
 
@@ -62,6 +61,15 @@ def test_target_and_draft_equal_a_cold_start_after_any_updates(engine, family, o
     assert engine.wrong() == []
 
 
+def test_a_drafts_copy_of_a_frozen_embedding_stays(engine):
+    engine.boot("deepseek", shares_embedding=False)
+    engine.step()
+    for _ in range(2):
+        drafted.nudge(engine.state, drafted.is_trained)
+        assert engine.step(drafted.is_trained, frozen=[drafted.FROZEN]) == "in place"
+    assert engine.wrong() == []
+
+
 def test_a_draft_in_fp8_equals_a_cold_start(run, store, model, tmp_path):
     with drafted.quantising(store, model, tmp_path, "fp8-block") as step:
         run(rank.boot, start := step()[1], False, {"folder": start})
@@ -69,6 +77,7 @@ def test_a_draft_in_fp8_equals_a_cold_start(run, store, model, tmp_path):
             version, export = step()
             run(rank.load, run(rank.stage, model, version))
     assert run(rank.way) == "in place" and run(rank.unlike_a_cold_start, export) == []
+    assert run(rank.unloaded_scales) == []
 
 
 def test_a_draft_is_loaded_without_a_map_too(run, engine):

@@ -34,15 +34,14 @@ class Following:
         if on_gpu:
             self._pair.run(live_rank.keep_buffers)
 
-    def publish(self, chosen=lambda _: True) -> int:
-        with Publisher(
-            self._store, self._model, {k: it for k, it in self.state.items() if chosen(k)}
-        ) as publisher:
+    def publish(self, chosen=lambda _: True, **options) -> int:
+        state = {name: it for name, it in self.state.items() if chosen(name)}
+        with Publisher(self._store, self._model, state, **options) as publisher:
             return publisher.publish().wait()
 
-    def step(self, chosen=lambda _: True) -> list[str]:
+    def step(self, chosen=lambda _: True, **options) -> list[str]:
         """Return how the ranks' next update writes."""
-        self._pair.run(rank.update, self.publish(chosen))
+        self._pair.run(rank.update, self.publish(chosen, **options))
         return [it for it, _ in self._pair.run(live_rank.way)]
 
     def wrong(self, state=None, **options) -> list[str]:
@@ -85,6 +84,7 @@ def test_a_draft_in_fp8_equals_a_cold_start(pair, store, model, tmp_path):
             version, export = step()
             pair.run(rank.update, version)
     assert pair.run(live_rank.unlike_a_cold_start_with_a_draft, export, **options) == [[], []]
+    assert pair.run(live_rank.unloaded_scales) == [[], []]
     tensors = store.info(model).tensors
     assert [tensors[f"model.layers.2.{it}.weight"].dtype for it in ("eh_proj", "self_attn.o_proj")] == [
         "bf16",
@@ -100,6 +100,11 @@ def test_the_last_stage_of_a_pipeline_loads_the_draft(pair, engine, tmp_path):
         for _ in range(2):
             drafted.nudge(engine.state)
             assert engine.step() == ["in place"] * 2
+        assert engine.wrong(**stages) == []
+        # The draft has a copy of the embedding there.
+        for _ in range(2):
+            drafted.nudge(engine.state, drafted.is_trained)
+            assert engine.step(drafted.is_trained, frozen=[drafted.FROZEN]) == ["in place"] * 2
         assert engine.wrong(**stages) == []
     finally:
         pair.run(live_rank.lay_out, tmp_path / "any", 1)

@@ -25,6 +25,7 @@ def other_names(scheme: Scheme, family: str, plain: Collection[str], quantised: 
     taken = {run for it in quantised for run in _runs(it)}
     names -= set(quantised)
     marks = set(filter(None, (next((it for it in _marks(name) if it not in taken), None) for name in names)))
+    names |= _in_drafts(names, [*plain, *quantised]) - _in_drafts(quantised, [*plain, *quantised])
     if scheme.config["quant_method"] == COMPRESSED:
         return names | {rf"re:(.*\.)?{re.escape(it)}(\..*)?$" for it in marks}
     ours, theirs = STARTS_IN_VLLM.get(family, ("", ""))
@@ -32,6 +33,12 @@ def other_names(scheme: Scheme, family: str, plain: Collection[str], quantised: 
     ends = "\n".join(["", *quantised, ""])
     marks = {it for it in marks if f"{it}\n" not in ends and f"\n{it}" not in ends}
     return names | marks | {theirs + it.removeprefix(ours) for it in names if it.startswith(ours)}
+
+
+def _in_drafts(names: Collection[str], layers: Collection[str]) -> set[str]:
+    """SGLang's names for those that are in an MTP layer, which is the block that has an `eh_proj`."""
+    blocks = [it.removesuffix("eh_proj") for it in layers if it.endswith(".eh_proj")]
+    return {f"model.decoder.{it.removeprefix(at)}" for at in blocks for it in names if it.startswith(at)}
 
 
 def _marks(layer: str) -> Iterator[str]:
