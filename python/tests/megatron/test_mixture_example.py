@@ -18,5 +18,6 @@ def test_vllm_and_sglang_give_the_probabilities_of_a_mixture_that_megatron_train
         r"^step (\d): (\w+) .* is (\S+) from the trainer, and (\S+) from", output, re.MULTILINE
     )
     assert [it[:2] for it in found] == [(step, engine) for step in "012" for engine in ("vLLM", "SGLang")]
-    # A replica that had missed a step would be as far off as the second number.
-    assert all(float(now) < 0.1 < float(stale) for _, _, now, stale in found), output
+    # A replica that had missed a step would be as far off as the second number. The answers are sampled,
+    # so the bound lies well between the first, about 0.005, and the least of 900 simulated second ones, 0.2.
+    assert all(float(now) < 0.04 < float(stale) for _, _, now, stale in found), output

@@ -118,6 +118,7 @@ def test_a_server_answers_as_a_cold_start_and_the_values_of_each_version_do(
             for _ in range(2):
                 for layer in trainer.model.layers:
                     nudge(layer.mlp.experts, by=0.5)
+                    nudge(layer.self_attn, by=0.1)
                 follower.wait(version := publisher.publish().wait())
                 assert server.answers_as(values_of(export(version), preset), prompt)
                 assert not server.answers_as(values_of(start, preset), prompt)

@@ -42,6 +42,14 @@ FOLLOW = [
 ]
 
 
+@pytest.fixture(autouse=True)
+def no_ray_here():
+    """This process has the machine's network, and most of Ray's calls would start Ray unasked."""
+    with mock.patch("ray.init", side_effect=AssertionError("Ray starts only in `seen_by`")) as init:
+        yield
+    init.assert_not_called()
+
+
 def seen_by(job: str, folder: Path, *arguments: str):
     save(llama(0), folder)
     command = [
