@@ -48,4 +48,6 @@ Both servers ran their kernels in Triton's interpreter. Outside CI, each also to
 That ran with MTP in vLLM on one rank and two, with MTP in SGLang with and without overlapped scheduling, and in both with a separate Llama as the draft.
 A server of each also started with `--load-format reshard` and no files, and accepted every guess of two versions.
 
-No server has run with n-grams: vLLM's kernel fails in the interpreter, and SGLang's needs `sgl_kernel`. No GPU and none of EAGLE's own classes have run either.
+No server has run with n-grams: vLLM's kernel fails in the interpreter, and SGLang's needs `sgl_kernel`. No GPU has run either.
+
+Servers of both engines have also followed a Llama with an EAGLE and an EAGLE-3 draft, outside CI. After a return to the first weights they had a cold start's checksums and tokens. vLLM's first tokens were also the trainer's. SGLang's can't be compared with those, since in the interpreter even its cold start gives others.

@@ -11,6 +11,7 @@ The [known issues](../../docs/known-issues.md) say what to do about each.
 - [Killed exports and jobs left parts, locks and folders](killed-exports-and-jobs-leave-files.md)
 - [A late wait takes a whole pass](late-wait-takes-a-pass.md)
 - [A long first load counts as a failure](long-first-load-counts-as-a-failure.md)
+- [vLLM's LoRA wrappers hide parameters from some loaders](lora-wrappers-hide-a-loaders-parameters.md)
 - [A pass outlasts its pace, and one publish waits for the rest](pass-outlasts-its-pace.md)
 - [A publish copies a full holder's chains](publish-copies-a-full-holders-chains.md)
 - [A read gets `Full` while its node has no free file](read-gets-full-while-its-node-has-no-files.md)
@@ -169,6 +170,7 @@ Each file says how it ended.
 - [A dead trainer's claim locked its successor out](dead-trainers-claim-locks-its-successor-out.md)
 - [A dead trainer's late opening fenced an import](dead-trainers-opening-fences-an-import.md)
 - [The death of a tunnel deleted a live reader's version](dead-tunnel-deletes-held-version.md)
+- [A deep sleep loses the scales of vLLM's KV cache](deep-sleep-loses-the-caches-scales.md)
 - [torch's stager saved wrong values](default-stager-saves-wrong-values.md)
 - [The status said that every version could be read when one couldn't](degraded-while-unreadable.md)
 - [Deleting the series that mark a removal forks the archive](deleted-marks-fork-the-archive.md)
@@ -321,6 +323,7 @@ Each file says how it ended.
 - [A read wrote to memory that another thread had freed](freed-storage-is-written.md)
 - [A kept dict was refused once its module was freed, if two replicas shared its memory](freed-template-refuses-replicas.md)
 - [A move onto a new disk was tried only once](fresh-disk-is-roots.md)
+- [A frozen embedding is refused for a draft's sake](frozen-embedding-is-refused-for-a-draft.md)
 - [Nothing compares a reader's frozen part with the trainer's](frozen-values-are-not-compared.md)
 - [Under FSDP1, trained base weights were left out of an adapter](fsdp1-adapter-drops-trained-base-weights.md)
 - [A sound adapter with tied tokens was refused under FSDP1](fsdp1-adapter-with-tied-trainable-tokens-is-refused.md)
@@ -768,6 +771,7 @@ Each file says how it ended.
 - [SGLang stayed paused after an HTTP process died in a load](sglang-stays-paused-after-a-tokenizer-worker-dies.md)
 - [Streamed chunks and partial rollouts named the wrong version](sglang-stream-chunks-name-the-wrong-version.md)
 - [SGLang stopped following under structured requests](sglang-with-structured-requests-stops-following.md)
+- [SGLang's draft rounds a preset's plain layers to FP8](sglangs-draft-rounds-plain-layers.md)
 - [DoRA on a sharded embedding was merged wrongly](sharded-dora-embedding-merges-wrongly.md)
 - [Correct programs whose tensors share memory were refused](shared-memory-targets-falsely-refused.md)
 - [Another thread could free a shared tensor's storage during a copy](shared-storage-freed-during-a-call.md)
