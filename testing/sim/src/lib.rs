@@ -104,12 +104,14 @@ pub fn run_absence(story: Absence, seed: u64, trace: bool) -> Report {
 }
 
 /// Plays a story about a fleet, with no random faults. It may `assert!`, and `RESHARD_SIM_TRACE` prints what happens.
+/// `RESHARD_SIM_SHIFT` is added to the seed, to see what margin a story has.
 ///
 /// # Panics
 ///
 /// If a promise is broken.
 pub fn run_fleet(plan: Plan, seed: u64, story: impl AsyncFnOnce(&Fleet) + Send + 'static) {
     let trace = std::env::var_os("RESHARD_SIM_TRACE").is_some();
+    let seed = seed + std::env::var("RESHARD_SIM_SHIFT").map_or(0, |it| it.parse::<u64>().expect("a number"));
     let report = run_in(Scene::Planned(plan.clone()), seed, trace, async move || {
         world().calm.set(true);
         world().background.spawn(log::hold_elections());

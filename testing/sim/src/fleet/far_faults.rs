@@ -114,7 +114,8 @@ fn a_far_load_that_spans_many_versions_is_followed_by_patches() {
         fleet.take_traffic();
         fleet.read([0], Selector::Latest).await;
         let models = fleet.models_crossed();
-        assert!(models < 0.15, "{models} models have crossed");
+        println!("{models:.3} models have crossed");
+        assert!(models < 0.15);
     });
 }
 
@@ -143,7 +144,7 @@ fn two_far_keepers_limp_by_degrees() {
     run_fleet(far_site(1, None, RATE), 0, async |fleet| {
         let usual = fleet.usual_cost().await;
         let story = async {
-            let mut crossings = 0.0;
+            let mut crossings = Vec::new();
             // Once they have been found slow, they cost next to nothing.
             for (tenths, most) in [(5, 1.75), (1, 1.75), (1, 1.5)] {
                 let limp = async {
@@ -152,10 +153,10 @@ fn two_far_keepers_limp_by_degrees() {
                         world().geography.set_rate(fleet.machine(it), Some(RATE * tenths / 10))
                     });
                 };
-                crossings += fleet.cost(2..HOSTS, limp).await.check(usual, most, &format!("{tenths} tenths"));
+                crossings.push(fleet.cost(2..HOSTS, limp).await.check(usual, most, &format!("{tenths} tenths")));
             }
             // Their shares cross again in one sync or another.
-            assert!(crossings < 3.0 * 1.2);
+            assert!(crossings.iter().all(|it| *it < 1.3) && crossings.iter().sum::<f64>() < 3.0 * 1.2);
         };
         tokio::select! {
             biased;
