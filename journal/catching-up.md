@@ -46,4 +46,6 @@ On real processes, one run of `far-long-load` on a busy machine, the second read
 
 A new leader hasn't heard of all bases, so at first it said nothing of them for 8 s. A load that began in that time, with five versions a second, lost the deltas of three extents in eight. Now it names those that it knows, and stores add them to the ones that they have.
 When repair moved chains during the load, two extents of eight came whole: their new holder had only the recent deltas, and was asked first. A far keeper that is several versions behind now asks both holders for deltas before it takes an extent whole.
+Those moves were levelling's, and it was undoing the writer's. The simulation's deposed leader had gone on answering heartbeats for 3.7 s, so its successor hadn't heard from all stores within its 3 s.
+The next version handed four chains from two sound stores to a third, which then had all eight, and levelling sent them back. That cost only copies. With both holders asked, the second read crosses 0.05 models on each of twelve seeds.
 A site that is cut off while the leader changes still loses its deltas, as does a loader whose node restarts.

@@ -55,7 +55,7 @@ The simulation has twelve far hosts, 40 ms away, with 10% changed. The fault str
 | A keeper is paused in such a sync | 2.5 | **1.6** |
 | Half of the hosts are replaced, 2 MiB: models that cross again | 0.33 to 0.37 | 0.05 to 0.11 |
 | The same: that sync | 2.2 to 3.6 | **2.0 to 2.4** |
-| The same with 16 MiB, and links eight times as fast | Not run | 1.2 to 1.3, and 0.01 to 0.08 models |
+| The same with 16 MiB, and links eight times as fast | Not run | **1.1 to 1.45** on 29 seeds, 1.3 in the median, and 0.04 to 0.14 models |
 | The same where hosts' links are the bound | Not run | **1.7 to 2.1**, then 1.4 to 1.5 |
 
 The rules came in two steps. The spares, the leader's verdict and the sooner leaving gave the crossings, and syncs of 1.4 to 1.6 with one slow keeper. But two slow keepers still cost the first sync 7 times, since each parcel that trickled in started the wait again.

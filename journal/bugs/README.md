@@ -795,6 +795,7 @@ Each file says how it ended.
 - [A slow HEAD brought old pins back](slow-head-brings-old-pins-back.md)
 - [A holder with a slow disk kept repair from replacing it](slow-holder-keeps-its-chain-busy.md)
 - [Saving a small model waits for a slow disk](slow-holder-of-a-small-model-is-never-passed-by.md)
+- [The leader passed sound keepers over, and took a slow one back](slow-keepers-are-misjudged.md)
 - [The last copy on a slow disk was never read](slow-last-copy-is-never-read.md)
 - [A slow rack's copies were moved out and back](slow-rack-has-its-copies-moved-out-and-back.md)
 - [A snapshot that took over 120 s never arrived](slow-snapshot-never-arrives.md)

@@ -147,6 +147,7 @@ impl Neighbours for PeersOfTransfer {
         *self.peers.last_pull.lock() = Some(time);
         if let Some(hindsight) = hindsight {
             self.peers.keep.sick.lock().clone_from(&hindsight.sick);
+            self.peers.keep.slow.lock().clone_from(&hindsight.slow);
             *self.peers.hindsight.lock() = hindsight;
         }
     }

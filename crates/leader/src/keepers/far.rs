@@ -52,7 +52,7 @@ impl Far {
         counts
     }
 
-    /// A host that comes again at this address may be another.
+    /// A new process at this address may be on another host.
     pub fn forget(&mut self, address: &str) {
         self.slow.remove(address);
     }
@@ -76,8 +76,9 @@ impl Far {
 
     /// Those of the keepers that are passed over. If too many were found slow, they are the latest.
     fn slow_among(&mut self, clock: Duration, keepers: &[Address]) -> BTreeSet<Address> {
-        self.slow.retain(|keeper, since| clock < *since + SLOW_KEEPER_RESTS && keepers.contains(keeper));
-        let mut slow = Vec::from_iter(&self.slow);
+        // One that is silent stays slow, since a slow link delays heartbeats too.
+        self.slow.retain(|_, since| clock < *since + SLOW_KEEPER_RESTS);
+        let mut slow = Vec::from_iter(self.slow.iter().filter(|(keeper, _)| keepers.contains(keeper)));
         slow.sort_by_key(|(_, since)| Reverse(**since));
         let most = keepers.len().div_ceil(KEEPERS_PER_SLOW_ONE).min(keepers.len().saturating_sub(1));
         slow.into_iter().take(most).map(|(keeper, _)| keeper.clone()).collect()

@@ -236,7 +236,6 @@ impl Site {
         self.has_changed = true;
         if let Some(far) = &mut self.far {
             far.replace_bases(&host.far, &FarKeeping::default());
-            far.forget(address);
             // If it is back before the next table, its seats still go to the spares that have their bytes.
             self.seats.iter_mut().for_each(|seat| _ = seat.first.take_if(|first| **first == *address));
         }
@@ -292,6 +291,9 @@ impl Site {
     }
 
     fn admit(&mut self, address: Address, keeping: &Keeping) {
+        if let Some(far) = self.far.as_mut().filter(|_| keeping.epoch.is_none()) {
+            far.forget(&address);
+        }
         let is_spare = |bucket| keeping.far.as_ref().is_some_and(|far| far.spare_buckets.has(bucket));
         for bucket in (0..BUCKETS).filter(|bucket| keeping.buckets.has(*bucket) && !is_spare(*bucket)) {
             if !self.has_filled(&self.seats[bucket].first, bucket) {

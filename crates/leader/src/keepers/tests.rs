@@ -226,6 +226,22 @@ fn the_buckets_of_a_keeper_that_is_slow_or_has_restarted_go_to_their_first_spare
 }
 
 #[test]
+fn a_slow_keeper_that_was_silent_is_passed_over_until_it_restarts() {
+    let mut fleet = Fleet::far(16, 16);
+    fleet.told_by(1).slow.push(address(0));
+    fleet.run(HEARTBEAT);
+    let silent = fleet.hosts.remove(&address(0)).unwrap();
+    fleet.run(2 * NODE_DEAD_AFTER);
+    fleet.hosts.insert(address(0), silent);
+    let mut is_used_after = |change: &dyn Fn(&mut Fleet)| {
+        change(&mut fleet);
+        fleet.run(3 * KEEPERS_LEVEL_EVERY);
+        fleet.copies().concat().contains(&address(0))
+    };
+    assert_eq!([is_used_after(&|_| ()), is_used_after(&|fleet| fleet.add(0))], [false, true]);
+}
+
+#[test]
 fn at_most_a_quarter_of_the_keepers_are_passed_over() {
     let mut fleet = Fleet::far(8, 8);
     fleet.told_by(7).slow.extend((0..7).map(address));

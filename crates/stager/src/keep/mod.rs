@@ -153,6 +153,8 @@ pub(crate) struct Keep {
     upkeep: watch::Sender<()>,
     /// The keepers that this host's last transfer has found sick.
     pub sick: Mutex<Vec<String>>,
+    /// Those of them that the leader is told of.
+    pub slow: Mutex<Vec<String>>,
     /// Whether this host has read from stores at another site.
     has_far_stores: AtomicBool,
 }
@@ -176,6 +178,7 @@ impl Keep {
             profiles_since: Instant::now().into(),
             table_changed: Notify::new(),
             sick: Mutex::default(),
+            slow: Mutex::default(),
             has_far_stores: AtomicBool::new(false),
             workshop,
             room,
@@ -220,7 +223,7 @@ impl Keep {
         let far = || FarKeeping {
             spare_buckets: Buckets::of(extents.iter().copied().filter(|extent| !self.keeps(*extent))),
             bases: bases(),
-            slow: self.sick.lock().clone(),
+            slow: self.slow.lock().clone(),
         };
         Keeping {
             far: self.has_far_stores.load(Relaxed).then(far).map(Box::new),

@@ -34,6 +34,9 @@ const FADES_BY_ONE_IN: u32 = 16;
 pub struct Hindsight {
     /// The keepers whose spares were quicker in the last transfer.
     pub sick: Vec<String>,
+    /// Those of them that the whole site should pass over. A whole version fills sound keepers' links too, so there a keeper
+    /// must be sick twice in a row.
+    pub slow: Vec<String>,
     /// What a spare took that was no quicker, for whole versions and for patches. It fades, and sooner if transfers are short.
     in_vain: [Duration; 2],
 }
@@ -69,7 +72,7 @@ impl Scheduler {
     pub fn next_hindsight(&self) -> Option<Hindsight> {
         let KeeperPace { began, came, left, takes_patches, .. } = &self.keeper_pace;
         let (began, ended) = ((*began)?, came.values().map(|(_, at)| *at).max()?);
-        let mut next = Hindsight { sick: Vec::new(), in_vain: self.hindsight.in_vain };
+        let mut next = Hindsight { in_vain: self.hindsight.in_vain, ..Hindsight::default() };
         let in_vain = &mut next.in_vain[usize::from(*takes_patches)];
         *in_vain = ended.saturating_sub(began).clamp(*in_vain / 2, *in_vain - *in_vain / FADES_BY_ONE_IN);
         for &(keeper, at, proof) in left {
@@ -78,6 +81,8 @@ impl Scheduler {
                 took => *in_vain = took.max(*in_vain),
             }
         }
+        let is_slow = |keeper: &&String| *takes_patches || self.hindsight.sick.contains(keeper);
+        next.slow = next.sick.iter().filter(is_slow).cloned().collect();
         Some(next)
     }
 

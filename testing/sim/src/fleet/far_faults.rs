@@ -153,7 +153,8 @@ fn two_far_keepers_limp_by_degrees() {
                         world().geography.set_rate(fleet.machine(it), Some(RATE * tenths / 10))
                     });
                 };
-                crossings.push(fleet.cost(2..HOSTS, limp).await.check(usual, most, &format!("{tenths} tenths")));
+                let cost = fleet.cost(2..HOSTS, limp).await;
+                crossings.push(cost.check(usual, most, &format!("{tenths} tenths")));
             }
             // Their shares cross again in one sync or another.
             assert!(crossings.iter().all(|it| *it < 1.3) && crossings.iter().sum::<f64>() < 3.0 * 1.2);

@@ -170,6 +170,13 @@ fn the_last_keeper_is_left_and_sooner_the_next_time_until_it_keeps_up() {
 }
 
 #[test]
+fn one_whole_version_proves_no_keeper_slow_to_the_leader() {
+    let first = pull_after(&Outcome::default(), &["a keeper"]);
+    assert!(first.hindsight.sick == ["a keeper"] && first.hindsight.slow.is_empty(), "{first:?}");
+    assert_eq!(pull_after(&first, &["a keeper"]).hindsight.slow, ["a keeper"]);
+}
+
+#[test]
 fn two_slow_keepers_of_eight_are_left_together() {
     let keepers =
         ["a keeper", "b keeper", "c keeper", "d keeper", "e keeper", "f keeper", "g keeper", "h keeper"];
