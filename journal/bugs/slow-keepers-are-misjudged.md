@@ -25,6 +25,13 @@ A verdict from whole versions goes to the leader only the second time in a row. 
 
 The worst sync of that story crossed 1.29 times on 29 seeds before, and 1.20 times on 12 seeds now. A sync of patches can still blame a sound keeper.
 
+These are the first four syncs after keepers fall to a tenth of their links, over the undisturbed one, on one seed. The crossings include what the slow hosts fetch for themselves.
+
+| Slow keepers of twelve | Time before | Now | Crossings before | Now |
+|---|---|---|---|---|
+| 3 | 8.1, 1.0, 1.0, 1.2 | 1.6, 1.0, 1.0, 0.9 | 2.1, 1.3, 1.0, 1.0 | 1.2, 1.3, 1.3, 1.2 |
+| 5 | 12.0, 5.4, 2.7, 1.1 | **5.9**, 1.3, 0.9, 1.1 | 3.3, 1.9, 1.4, 1.5 | **2.6**, 1.3, 1.2, 1.2 |
+
 ## Tests
 
 `one_whole_version_proves_no_keeper_slow_to_the_leader` in `crates/transfer/src/schedule/far/tests.rs`, and `a_slow_keeper_that_was_silent_is_passed_over_until_it_restarts` in `crates/leader/src/keepers/tests.rs`.
