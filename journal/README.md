@@ -56,7 +56,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [announcing-sooner](announcing-sooner.md) | Whole extents are announced sooner in a short publish to few hosts. | |
 | [thin-links](thin-links.md) | Rosters stay inside a site, and a store gives each far site room of its own. | |
 | [round-trips](round-trips.md) | Far hosts keep spare connections, and their courier calls in full. | |
-| [coding-on-thin-links](coding-on-thin-links.md) | Whole bytes cross between sites as four Huffman-coded planes. | A [vector code](coding-whole-bytes.md) has replaced them. |
+| [coding-on-thin-links](coding-on-thin-links.md) | Whole bytes cross between sites as four Huffman-coded planes. | A [vector code](coding-whole-bytes.md) has replaced them for dense floats. |
 | [coding-whole-bytes](coding-whole-bytes.md) | A vector code for exponents shortens whole bytes on every link, and pays for itself. | |
 | [coding-on-disks](coding-on-disks.md) | A coded file's chunks lie at one stride, so parity, mending and spare files work as before. | |
 | [spare-keepers](spare-keepers.md) | A far site keeps three copies, and the leader gives a slow keeper's buckets to its spares. | |

@@ -22,11 +22,11 @@ Files fall into a few lengths, so spares fit. A file without a header gives its 
 
 ## A plain copy beside a coded one
 
-That pair arises when repair copies a file of release 0.6, or when one store has no AVX2. The encoder is deterministic, so the blocks of a chunk that have been found tell where the next begins in the coded file, however damaged it is before.
+At first that pair arose whenever repair copied a file of release 0.6, or one store had no AVX2. [Neither makes one now](bugs/repair-makes-a-mixed-pair.md). The encoder is deterministic, so the blocks of a chunk that have been found tell where the next begins in the coded file, however damaged it is before.
 The search takes each 64 KiB from the plain file where that passes its checksums, and fills the doubtful parts from the coded file's block. So such a pair needs each 64 KiB right in one copy, where two of a kind need each 4 KiB.
 It mostly also mends damage to the same 64 KiB, if that has hit only mantissas in the coded file.
 
-Having repair keep the source's form would have avoided most such pairs. It wouldn't have avoided all, so the search would still be needed.
+The search is still needed where a store compacts after an upgrade what the other had compacted before it.
 
 ## The proof
 
@@ -51,7 +51,7 @@ Dense versions of normal bf16 over loopback, on four cores of a busy machine, so
 | The same for 280 MB, in tmpfs, two runs | 0.58 to 0.65 | 0.74 to 0.83 |
 
 **So a copy costs 0.27 CPU-s more for each GB, and saves 0.30 GB of writing.** That gains time wherever a disk takes less than about 1.1 GB/s for each free core (worked out), and loses some on a faster disk, or in tmpfs. No disk that was the limit has been timed.
-Memory durability and bytes that don't shrink pay nothing. The portable code would take 3 CPU-s/GB, so such stores write plain files.
+Memory durability and bytes that don't shrink pay nothing. The portable code takes 3 CPU-s/GB (worked out). Such stores wrote plain files at first, which made mixed pairs.
 
 About half of the cost is two passes over memory: the coded body is written to a buffer, and read again for its parity and its proof, since the parity needs the final stride. Coding each chunk as it arrives would save those (worked out), but needs a buffer for every arrival and not for eight.
 Choosing by the disk's speed was rejected, because it would make mixed pairs the rule.

@@ -32,7 +32,7 @@ The zstd column is from the earlier entry, for SmolLM2's weights in each type. T
 | Forms for f32 and f16 | Links between sites had that gain, and would have lost it. They are two more constants for one loop. |
 | No dtypes | A store has none, and a parcel may hold several. |
 
-**What was lost:** zstd also shortened zeros, small integers and floats at odd offsets. Now a block of zeros takes 0.625, and a block of which a quarter is zeros among weights stays plain. Extents put their widest elements first, so floats are aligned.
+**What it lacks:** zstd also shortened zeros, small integers and floats at odd offsets, so [links between sites keep it](bugs/pruned-weights-cross-sites-plain.md) for those. In this code a block of zeros takes 0.625, and a block of which a quarter is zeros among weights stays plain. Extents put their widest elements first, so floats are aligned.
 
 ## Where it is coded
 

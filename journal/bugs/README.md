@@ -608,6 +608,7 @@ Each file says how it ended.
 - [A save in process mode raced with another kind of writer's](process-mode-save-races-another-writer.md)
 - [Programs that closed their writers after each turn were refused](programs-that-close-after-each-turn-are-refused.md)
 - [A force undid a revocation that the stores had learnt as stagers](promoted-stager-cannot-repeat-a-revocation.md)
+- [Pruned weights crossed between sites in twice the bytes](pruned-weights-cross-sites-plain.md)
 - [The publish after a lost base stalled for minutes](publish-after-a-lost-base-stalls-for-minutes.md)
 - [Writes passed the disk's reserve together](publish-fills-disk-and-stops-voter.md)
 - [`publish` panicked if another thread wrote to an array](publish-panics-on-racing-write.md)
@@ -663,6 +664,7 @@ Each file says how it ended.
 - [A full memory store can't compact, and versions stay unsaved](repair-fills-a-memory-store-past-compaction.md)
 - [Repair ignores the archive after a revert](repair-ignores-the-archive-after-a-revert.md)
 - [Repair insisted on a store that couldn't reach the source](repair-insists-on-unreachable-target.md)
+- [Repair put a coded copy beside a plain one](repair-makes-a-mixed-pair.md)
 - [A repeated move never returns beside a slow disk](repeated-move-never-returns-beside-a-slow-disk.md)
 - [Ranks whose steps begin again were levelled an epoch apart](repeating-steps-mix-after-a-failure.md)
 - [A replaced launch opened again after an upgrade's finish](replaced-launch-reopens-after-finish.md)

@@ -5,7 +5,7 @@
 //!
 //! | Bytes of a block | Contents |
 //! |---|---|
-//! | 0 | Its [`Form`], or 0 if its body is the plain bytes |
+//! | 0 | Its [`Form`], 0 if its body is the plain bytes, or 5 if it is [`planes`] |
 //! | 1 | The lowest of the 16 exponents that are ranked |
 //! | 2..4 | Its plain length less one, little-endian |
 //! | 4..8 | The length of its body, which [`rungs`] describes |
@@ -13,6 +13,7 @@
 //! The two copies of an extent mend each other byte by byte. So the same bytes must give the same block on every
 //! processor and in every release, which makes the encoder's choices a part of the stored format.
 
+mod planes;
 mod rungs;
 mod sample;
 #[cfg(test)]
@@ -38,6 +39,9 @@ enum Form {
     F32 = 3,
     F16 = 4,
 }
+
+/// What a block's head has in place of a form, if its body is [`planes`].
+const PLANES: u8 = 5;
 
 /// In the order in which they are tried.
 const FORMS: [Form; 4] = [Form::Bf16, Form::Fp8, Form::F32, Form::F16];
@@ -77,16 +81,20 @@ pub fn pays_for_itself() -> bool {
     }
 }
 
-/// Whether this processor has vector instructions for the code. Without them it is a tenth as fast.
-pub fn is_quick() -> bool {
-    !matches!(Level::default(), Level::Portable(_))
-}
-
 /// Whether any of a few samples of these bytes would shrink. It takes some microseconds.
 pub fn is_worth_coding(plain: &[u8]) -> bool {
+    sampled_blocks(plain).any(|block| sample::choose(block).is_some())
+}
+
+/// [`is_worth_coding`] for [`encode_tightly`].
+pub fn is_worth_coding_tightly(plain: &[u8]) -> bool {
+    is_worth_coding(plain) || sampled_blocks(plain).any(|block| planes::may_beat(block, block.len()))
+}
+
+fn sampled_blocks(plain: &[u8]) -> impl Iterator<Item = &[u8]> {
     let blocks = plain.chunks(BLOCK_BYTES);
     let step = blocks.len().div_ceil(SAMPLED_BLOCKS).max(1);
-    blocks.step_by(step).any(|block| sample::choose(block).is_some())
+    blocks.step_by(step)
 }
 
 /// The room that [`encode`] needs.
@@ -97,6 +105,28 @@ pub const fn max_coded_len(plain_len: usize) -> usize {
 /// Writes the blocks of these bytes end to end, and gives their length.
 pub fn encode(plain: &[u8], out: &mut [u8]) -> usize {
     encode_with(Level::default(), plain, out)
+}
+
+/// [`encode`], but a block becomes [`planes`] if that is shorter. Such a block takes ten times as long, and may differ
+/// between releases. So this is for thin links, and never for disks.
+pub fn encode_tightly(plain: &[u8], out: &mut [u8]) -> usize {
+    let mut end = 0;
+    for block in plain.chunks(BLOCK_BYTES) {
+        let mut len = encode(block, &mut out[end..]) - HEAD_BYTES;
+        let (head, body) = out[end..][..HEAD_BYTES + len].split_at_mut(HEAD_BYTES);
+        if let Some(shorter) = planes::replace(block, body) {
+            len = shorter;
+            write_head(head, [PLANES, 0], block.len(), len);
+        }
+        end += HEAD_BYTES + len;
+    }
+    end
+}
+
+fn write_head(head: &mut [u8], form_and_lowest: [u8; 2], plain_len: usize, body_len: usize) {
+    head[..2].copy_from_slice(&form_and_lowest);
+    head[2..4].copy_from_slice(&((plain_len - 1) as u16).to_le_bytes());
+    head[4..].copy_from_slice(&(body_len as u32).to_le_bytes());
 }
 
 fn encode_with(level: Level, plain: &[u8], out: &mut [u8]) -> usize {
@@ -115,9 +145,7 @@ fn encode_with(level: Level, plain: &[u8], out: &mut [u8]) -> usize {
             body.copy_from_slice(block);
             (0, 0, block.len())
         });
-        head[..2].copy_from_slice(&[form, lowest]);
-        head[2..4].copy_from_slice(&((block.len() - 1) as u16).to_le_bytes());
-        head[4..].copy_from_slice(&(len as u32).to_le_bytes());
+        write_head(head, [form, lowest], block.len(), len);
         end += HEAD_BYTES + len;
     }
     end
@@ -156,14 +184,14 @@ impl Head {
         let plain_len = usize::from(u16::from_le_bytes([a, b])) + 1;
         let body_len = u32::from_le_bytes(*body_len) as usize;
         let known = FORMS.into_iter().find(|known| *known as u8 == form);
-        let is_valid =
-            if known.is_some() { body_len < plain_len } else { form == 0 && body_len == plain_len };
+        let is_coded = known.is_some() || form == PLANES;
+        let is_valid = if is_coded { body_len < plain_len } else { form == 0 && body_len == plain_len };
         is_valid.then_some(Self { form: known, lowest, plain_len, body_len })
     }
 
     /// Whether the body is the plain bytes.
     pub fn is_plain(&self) -> bool {
-        self.form.is_none()
+        self.body_len == self.plain_len
     }
 
     /// [`decode`] for one block, with slices of the head's lengths.
@@ -173,10 +201,11 @@ impl Head {
 
     fn decode_with(&self, level: Level, body: &[u8], plain: &mut [u8]) -> Option<()> {
         assert_eq!((body.len(), plain.len()), (self.body_len, self.plain_len));
-        let Some(form) = self.form else {
+        if self.is_plain() {
             plain.copy_from_slice(body);
             return Some(());
-        };
+        }
+        let Some(form) = self.form else { return planes::decode(body, plain) };
         SCRATCH.with_borrow_mut(|scratch| {
             with_form!(form, |WIDTH, BITS| with_vectors!(level, |vectors| {
                 rungs::decode::<_, WIDTH, BITS>(vectors, self.lowest, body, scratch, plain)

@@ -72,14 +72,19 @@ impl FarSite {
     ) -> Result<Parcel> {
         let _turn = self.preparing.acquire().await;
         let parcel = prepare.await?;
-        let is_worth_it = || parcel.body.iter().any(|part| floats::is_worth_coding(part));
+        // Only the quick code pays for itself, so the tight one is always held to the allowance.
+        let (is_worth_coding, encode): (fn(&[u8]) -> bool, Encode) = match environment.may_code(false) {
+            true => (floats::is_worth_coding_tightly, floats::encode_tightly),
+            false => (floats::is_worth_coding, floats::encode),
+        };
+        let is_worth_it = || parcel.body.iter().any(|part| is_worth_coding(part));
         let (head, is_coded) = (parcel.head.clone(), may_code && parcel.is_whole() && is_worth_it());
         if is_coded {
             environment.note_coded(parcel.bytes());
         }
         let blocks = match parcel.may_share_a_message() {
-            true => blocks_of(&parcel, false),
-            false => environment.blocking(move || blocks_of(&parcel, is_coded)).await,
+            true => blocks_of(&parcel, None),
+            false => environment.blocking(move || blocks_of(&parcel, is_coded.then_some(encode))).await,
         };
         let bytes = blocks.iter().map(Vec::len).sum::<usize>().min(SITE_BYTES);
         let mut room = self.room.clone().acquire_many_owned(bytes as u32).await.expect("it is never closed");
@@ -89,14 +94,14 @@ impl FarSite {
     }
 }
 
-fn blocks_of(parcel: &Parcel, is_coded: bool) -> Vec<Vec<u8>> {
+type Encode = fn(&[u8], &mut [u8]) -> usize;
+
+fn blocks_of(parcel: &Parcel, encode: Option<Encode>) -> Vec<Vec<u8>> {
     let plain = parcel.body.iter().flat_map(|part| part.chunks(BLOCK_BYTES));
-    if !is_coded {
-        return plain.map(<[u8]>::to_vec).collect();
-    }
+    let Some(encode) = encode else { return plain.map(<[u8]>::to_vec).collect() };
     let mut coded = vec![0; floats::max_coded_len(BLOCK_BYTES)];
     let encode = |block| {
-        let len = floats::encode(block, &mut coded);
+        let len = encode(block, &mut coded);
         coded[..len].to_vec()
     };
     plain.map(encode).collect()
@@ -149,10 +154,11 @@ mod tests {
             (100 * take(&far, may_code, vec![bytes.clone()]).await.bytes()).div_ceil(bytes.len() as u64)
         };
         assert_eq!([percent(true, &random).await, percent(false, &skewed).await], [100, 100]);
-        assert!(percent(true, &skewed).await < 77);
+        assert!(percent(true, &skewed).await < 66);
+        assert!(percent(true, &vec![0; random.len()].into()).await < 2);
         environment.note_coded(environment.threads() as u64 * (1 << 30));
         assert_eq!(percent(true, &skewed).await, 100);
         tokio::time::sleep(Duration::from_secs(4)).await;
-        assert!(percent(true, &skewed).await < 77);
+        assert!(percent(true, &skewed).await < 66);
     }
 }

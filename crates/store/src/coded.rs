@@ -33,11 +33,11 @@ pub(super) struct Coded {
     pub stride: u32,
 }
 
-/// Whether an extent that starts with these bytes, and has at least a chunk, is likely to be coded. A processor without
-/// vector instructions would take longer to code it than a good disk takes to write it.
+/// Whether an extent that starts with these bytes, and has at least a chunk, is likely to be coded. That depends on
+/// nothing but the bytes, so that all its copies get one form.
 pub(super) fn may_be_coded(bytes: &[u8]) -> bool {
     let chunks = bytes.as_chunks::<CHUNK_BYTES>().0;
-    floats::is_quick() && !chunks.is_empty() && chunks.iter().all(|chunk| floats::is_worth_coding(chunk))
+    !chunks.is_empty() && chunks.iter().all(|chunk| floats::is_worth_coding(chunk))
 }
 
 /// The most that a chunk of this length takes of its slot.

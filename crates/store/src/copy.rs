@@ -49,6 +49,8 @@ pub(super) struct ExtentCopy {
     /// The tail of a whole extent's file, if that was made as the extent arrived and isn't written yet.
     pub tail: Mutex<Option<Tail>>,
     pub file: OnceLock<ExtentFile>,
+    /// Whether a whole extent is to be written coded, if its other files have settled that.
+    is_coded: Option<bool>,
     /// The bytes of a whole extent that was damaged in memory and has no file, for the chunks that are still right. They
     /// are outside the budget, which their replacement needs.
     remains: OnceLock<Box<[u8]>>,
@@ -93,6 +95,7 @@ impl ExtentCopy {
             delta: Mutex::default(),
             tail: Mutex::default(),
             file: OnceLock::new(),
+            is_coded: None,
             remains: OnceLock::new(),
             checked: is_fresh.into(),
             proven: Instant::now().into(),
@@ -106,7 +109,13 @@ impl ExtentCopy {
 
     /// A whole extent that has arrived and was checked.
     pub fn of_whole(seal: Seal, buffer: Buffer) -> Arc<Self> {
-        let copy = Self::new(seal, None, true);
+        Self::of_whole_as(seal, buffer, None)
+    }
+
+    /// [`Self::of_whole`] for an extent whose other files may have settled its form.
+    pub fn of_whole_as(seal: Seal, buffer: Buffer, is_coded: Option<bool>) -> Arc<Self> {
+        let mut copy = Self::new(seal, None, true);
+        copy.is_coded = is_coded;
         *copy.memory.lock() = Some(Resident::new(copy.seal.clone(), buffer.into()));
         Arc::new(copy)
     }
@@ -159,7 +168,7 @@ impl ExtentCopy {
             }
             (None, Some(whole), _) => {
                 let tail = self.tail.lock().take();
-                files.write_whole(&self.seal, &whole, tail, |_| Ok(credit_bytes))?
+                files.write_whole(&self.seal, &whole, (self.is_coded, tail), |_| Ok(credit_bytes))?
             }
             _ => return Err(reshard_base::Error::unavailable(format!("{} has left memory", self.seal.id))),
         };

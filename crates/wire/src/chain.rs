@@ -91,6 +91,9 @@ pub struct Ancestor {
     pub state: State,
     /// Its whole copy.
     pub whole: Condition,
+    /// Whether that copy's file is coded, if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_coded: Option<bool>,
     /// Its delta.
     pub delta: Condition,
     /// Describes the delta, unless it is missing.

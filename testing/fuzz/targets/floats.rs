@@ -5,9 +5,9 @@
 use reshard_fuzz::seed;
 use reshard_plan::floats::{self, Head};
 
-fn coded(plain: &[u8]) -> Vec<u8> {
+fn coded(plain: &[u8], encode: fn(&[u8], &mut [u8]) -> usize) -> Vec<u8> {
     let mut coded = vec![0; floats::max_coded_len(plain.len())];
-    let len = floats::encode(plain, &mut coded);
+    let len = encode(plain, &mut coded);
     coded[..len].to_vec()
 }
 
@@ -23,13 +23,17 @@ fn weights(width: usize, exponent_bits: u32) -> Vec<u8> {
 }
 
 libfuzzer_sys::fuzz_target!(
-    init: seed([(2, 8), (1, 4), (4, 8), (2, 5)].map(|(width, bits)| coded(&weights(width, bits)))),
+    init: seed([(2, 8), (1, 4), (4, 8), (2, 5)].into_iter().flat_map(|(width, bits)| {
+        [floats::encode, floats::encode_tightly].map(|encode| coded(&weights(width, bits), encode))
+    })),
     |data: &[u8]| {
         let mut plain = vec![0; data.first_chunk().and_then(Head::parse).map_or(1, |head| head.plain_len)];
         let decoded = floats::decode(data, &mut plain).map(|_| &plain[..]);
         for plain in decoded.into_iter().chain([data]) {
-            let (coded, mut again) = (coded(plain), vec![0; plain.len()]);
-            assert!(floats::decode(&coded, &mut again) == Some(coded.len()) && again == plain);
+            for encode in [floats::encode, floats::encode_tightly] {
+                let (coded, mut again) = (coded(plain, encode), vec![0; plain.len()]);
+                assert!(floats::decode(&coded, &mut again) == Some(coded.len()) && again == plain);
+            }
         }
     }
 );

@@ -105,3 +105,58 @@ fn damage_gives_the_same_outcome_at_every_level_and_no_panic() {
         }
     }
 }
+
+/// Bytes that the floats' code shortens little or not at all.
+fn other_bytes(len: usize) -> [(&'static str, Vec<u8>); 6] {
+    let zeroed = |is_zero: fn(usize, u64) -> bool| {
+        let mut bytes = weights(Form::Bf16, len);
+        let elements = bytes.as_chunks_mut::<2>().0.iter_mut().zip(random(4)).enumerate();
+        elements.filter(|(at, (_, bits))| is_zero(*at, *bits)).for_each(|(_, (it, _))| *it = [0; 2]);
+        bytes
+    };
+    [
+        ("zeros", vec![0; len]),
+        ("a quarter of the rows zero", zeroed(|at, _| at / 1024 % 4 == 0)),
+        ("half pruned", zeroed(|_, bits| bits % 2 == 0)),
+        ("nine tenths pruned", zeroed(|_, bits| bits % 10 > 0)),
+        ("small integers", random(5).flat_map(|bits| (bits % 50_000).to_le_bytes()).take(len).collect()),
+        ("bf16 at an odd offset", weights(Form::Bf16, len + 1)[1..].to_vec()),
+    ]
+}
+
+fn tight_code(plain: &[u8]) -> Vec<u8> {
+    let (mut coded, mut decoded) = (vec![0; max_coded_len(plain.len())], vec![0; plain.len()]);
+    let len = encode_tightly(plain, &mut coded);
+    assert!(decode(&coded, &mut decoded) == Some(len) && decoded == plain, "{} bytes", plain.len());
+    coded[..len].to_vec()
+}
+
+#[test]
+fn the_tight_code_shortens_other_bytes_and_leaves_weights_and_noise_to_the_quick_one() {
+    const LEN: usize = 2 * BLOCK_BYTES + 5003;
+    for ((name, plain), most_percent) in other_bytes(LEN).into_iter().zip([1, 56, 50, 22, 33, 70]) {
+        let percent = 100 * tight_code(&plain).len() / LEN;
+        assert!(is_worth_coding_tightly(&plain) && percent <= most_percent, "{name}: {percent}%");
+        (0..100).for_each(|len| _ = tight_code(&plain[..len]));
+    }
+    // The f32 of these tests has short mantissas, which planes do shorten.
+    let dense = [Form::Bf16, Form::Fp8, Form::F16].map(|form| weights(form, LEN));
+    for plain in dense.into_iter().chain([noise(LEN)]) {
+        assert!(tight_code(&plain) == code(&plain));
+    }
+    assert!(!is_worth_coding_tightly(&noise(LEN)));
+}
+
+#[test]
+fn planes_that_are_damaged_give_no_panic_and_those_of_another_length_are_refused() {
+    let (coded, mut plain) = (tight_code(&other_bytes(2100)[3].1), vec![0; 2100]);
+    assert_eq!(coded[0], PLANES);
+    for (at, bits) in (0..coded.len()).zip(random(3)) {
+        let mut damaged = coded.clone();
+        damaged[at] ^= bits as u8 | 1;
+        _ = decode(&damaged, &mut plain);
+    }
+    for len in [2099, 2101] {
+        assert_eq!(planes::decode(&coded[HEAD_BYTES..], &mut vec![0; len]), None);
+    }
+}

@@ -290,7 +290,7 @@ impl Compactor {
         bytes: &[u8],
         credit: impl FnOnce(u64) -> Result<u64>,
     ) -> Result<Arc<ExtentCopy>, Fault> {
-        let file = self.chains.files.write_whole(seal, bytes, None, credit)?;
+        let file = self.chains.files.write_whole(seal, bytes, (None, None), credit)?;
         if let Err(fault) = file.verify(seal) {
             file.never_reuse();
             file.free();

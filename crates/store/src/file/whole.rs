@@ -44,8 +44,8 @@ impl Drop for Turn<'_> {
 }
 
 impl Files {
-    /// [`Self::write`] for a whole extent. `tail` is that of its plain file, if that has been made, and `credit` is told
-    /// what the file will take.
+    /// [`Self::write`] for a whole extent. `is_coded` is the form of its other files, if it has any. `tail` is that of its
+    /// plain file, if that has been made, and `credit` is told what the file will take.
     ///
     /// A fault of the encoder would spoil both copies, so coded bytes are written only once they have given the seal's
     /// checksums. Otherwise the file is plain, and [is in doubt](ExtentFile::is_in_doubt).
@@ -53,11 +53,11 @@ impl Files {
         self: &Arc<Self>,
         seal: &Seal,
         bytes: &[u8],
-        tail: Option<Tail>,
+        (is_coded, tail): (Option<bool>, Option<Tail>),
         credit: impl FnOnce(u64) -> Result<u64>,
     ) -> Result<ExtentFile> {
         let mut is_in_doubt = false;
-        if may_be_coded(bytes) {
+        if is_coded.unwrap_or_else(|| may_be_coded(bytes)) {
             let (_turn, mut room) = (self.coding_turns.take(), self.rooms.take(MAX_ROOM_BYTES)?);
             if let Some(coded) = Coded::encode(bytes, &mut room) {
                 let header = Header::of_coded(seal, coded);

@@ -107,10 +107,12 @@ impl Index {
             Some(copy) if copy.quarantined.load(Relaxed) => Condition::Damaged,
             Some(_) => Condition::Sound,
         };
-        let delta = self.best_delta(state);
+        let (whole, delta) =
+            (self.candidates(state).find(|copy| copy.link.is_none()), self.best_delta(state));
         Ancestor {
             state,
-            whole: condition(self.candidates(state).find(|copy| copy.link.is_none())),
+            whole: condition(whole),
+            is_coded: whole.and_then(|whole| whole.file.get()).map(|file| file.form().is_some()),
             delta: condition(delta),
             link: delta.and_then(|delta| delta.link.clone()),
             is_sound: self.chain(state).is_some(),

@@ -70,6 +70,11 @@ impl Rung<'_> {
         sound.chain(self.all()).find_map(|known| known.link.as_ref())
     }
 
+    /// The form of the state's whole files, which a new one takes too: only files of one form mend each other block by block.
+    fn is_coded(&self) -> Option<bool> {
+        self.all().filter_map(|known| known.is_coded).max()
+    }
+
     fn has_sound_copy(&self) -> bool {
         self.all().any(|known| known.whole == Condition::Sound || known.delta == Condition::Sound)
     }
@@ -364,7 +369,8 @@ impl Repairer {
         if goal.hopeless_since.is_some_and(|since| self.copying.was_defeated_since(state, since)) {
             return Err(Fault::Absent(format!("the same files have just failed to give {}", state.id)));
         }
-        let copied = self.copy_whole(&rung.own, goal.durability, goal.insists, sources).await;
+        let copied =
+            self.copy_whole((&rung.own, rung.is_coded()), goal.durability, goal.insists, sources).await;
         // A hand-over hasn't tried everything.
         if matches!(copied, Err(Fault::Absent(_)))
             && sources.are_all_heard()

@@ -48,9 +48,10 @@ pub(crate) struct Mending {
 
 impl Repairer {
     /// Gets a state whole. `own` is what this store has of it. Of a damaged file, only the bad chunks are fetched.
+    /// `is_coded` is the form that its file must have.
     pub(super) async fn copy_whole(
         self: &Arc<Self>,
-        own: &Ancestor,
+        (own, is_coded): (&Ancestor, Option<bool>),
         durability: Durability,
         insists: bool,
         sources: &mut Sources<'_>,
@@ -68,7 +69,7 @@ impl Repairer {
             }
             None => self.piece_together(own.state, sources).await?,
         };
-        let (len, copy) = (seal.len, ExtentCopy::of_whole(seal, arrival.buffer));
+        let (len, copy) = (seal.len, ExtentCopy::of_whole_as(seal, arrival.buffer, is_coded));
         self.keep_mended(copy, arrival.counted, durability, Mending { is_pieced, insists }).await?;
         self.repaired_bytes.fetch_add(len.into(), Relaxed);
         Ok(())

@@ -78,7 +78,8 @@ impl Verifier {
                 let mut buffer = self.cache.reading.extent_buffer(&seal)?;
                 let bytes = &mut buffer[..seal.len as usize];
                 copy.with_file(&self.chains.index, |old| old.read(&seal, 0, bytes))?;
-                self.chains.files.write_whole(&seal, bytes, None, |_| Ok(credit_bytes))?
+                // It stays plain, as the other holder's file may.
+                self.chains.files.write(&Header::of_extent(&seal), bytes, credit_bytes)?
             }
         };
         // The old file goes on the new one's word.

@@ -17,6 +17,8 @@ pub(super) const DELTA_MAGIC: &[u8] = b"RSHDDLT\x02";
 const FORMATS: [u8; 3] = [1, 2, CODED_FORMAT];
 const CODED_FORMAT: u8 = 3;
 const MARK_BYTES: usize = 16;
+/// In a slot, after its mark, a block's head, and the order of 16 exponents.
+const FIRST_MANTISSA_AT: u64 = (MARK_BYTES + floats::HEAD_BYTES + 16) as u64;
 
 /// The writer group, and the publish's place in it.
 pub type Publish = (u64, u64);
@@ -115,9 +117,10 @@ impl Header {
         start..start.saturating_add(len)
     }
 
-    /// Where each chunk's bytes begin in a whole extent's file.
+    /// Where each chunk's bytes begin in a whole extent's file. In a coded one that is its first mantissa, whose damage
+    /// only a checksum finds.
     pub fn chunk_starts(&self) -> Vec<u64> {
-        let (first, step) = self.stride.map_or((0, CHUNK_BYTES), |stride| (MARK_BYTES as u64, stride));
+        let (first, step) = self.stride.map_or((0, CHUNK_BYTES), |stride| (FIRST_MANTISSA_AT, stride));
         self.body().step_by(step).map(|start| start + first).collect()
     }
 

@@ -62,6 +62,11 @@ const SURVIVABLE: &[[&[Harm]; 2]] = &[
     ],
     // The blocks' checksums are lost too.
     [&[Bit(20), Bit(35_000), NoTail], &[Bit(1000), Bit(40_000), Zero(50, 40), NoTail]],
+    // Two files of release 0.6.
+    [&[Plain], &[Deleted]],
+    [&[Plain], &[Plain, Garble(0, 300)]],
+    [&[Plain, Garble(0, 9), NoParity], &[Plain, Garble(9, 300), NoParity]],
+    [&[Plain, Nameless, Garble(0, 100)], &[Plain, Garble(100, 200)]],
     // A plain file and a coded one.
     [&[Plain, Garble(0, 256)], &[Garble(SLOT_BLOCKS, 100)]],
     [&[Plain, Garble(64, 100)], &[Garble(0, 35), Garble(130, 100)]],
@@ -172,8 +177,13 @@ async fn coded_and_mixed_pairs_mend_themselves_and_each_other() {
         rig.check(version, &model(version)).await;
     }
     for ((version, original), harms) in (1..).zip(&originals).zip(SURVIVABLE) {
+        // The new files take the form of the old ones that still tell theirs, and are coded if those differ.
+        let named = harms.iter().filter(|it| !it.iter().any(|it| matches!(it, Nameless | Deleted | Cut(0))));
+        let is_plain = named.map(|it| matches!(it, [Plain, ..])).min() == Some(true);
+        let plain = plain_file(original, &model(version)["w"].bytes);
+        let right = if is_plain { &plain } else { original };
         let has_it =
-            |host| extent_files(&rig, host).iter().any(|path| fs::read(path).is_ok_and(|it| it == *original));
+            |host| extent_files(&rig, host).iter().any(|path| fs::read(path).is_ok_and(|it| it == *right));
         until(&format!("{harms:?} is mended"), async || STORES.into_iter().all(has_it)).await;
         rig.check(version, &model(version)).await;
     }
