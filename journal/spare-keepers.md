@@ -41,6 +41,7 @@ A host used to leave only the last keeper, once that had taken as long again as 
 Leaving sooner broke the old proof of sickness, which was that the spare took less than the sync so far: a keeper with a hot extent passes that too. The proof is now that the spare took less than the keeper had had the link to itself.
 
 The hosts' verdicts go to the leader, which passes a keeper over for five minutes, as a relay too. I weighed the roster's own mark of slow hosts. It needs the slow host to finish its pull, sees nothing of a link that is slow only outwards, and is set by noise.
+Over a quarter of slow keepers still look like a full link: with five of twelve, the first sync [took 5.9 times as long, and crossed 2.6 times](bugs/slow-keepers-are-misjudged.md#fix).
 
 ## Results
 
