@@ -135,3 +135,23 @@ The readers' processor time has fallen to a third for whole versions. The stager
 ### The question for 96 machines
 
 A busy loop in the shared connections is gone, whole bytes are coded, and deltas no longer wait behind the compare. One machine with idle cores shows little of the last. What do the three give the real job's first version, and its syncs at 2% and 10%?
+
+Wheels of 7db9e32e and of 0.6 ran once each, in that order, on the same 96 VMs of 4 cores, with no pause between versions. The median link carried 154 MB/s and the worst 33 MB/s. The readers checked 4.5 TB in each run, with no wrong byte.
+
+| | 0.6 | New | Must |
+|---|---|---|---|
+| 2%, five syncs: median and range, s | 4.8 (4.27 to 4.94) | 3.6 (3.19 to 4.75) | 1.9 |
+| The slowest block, s | 1.7 to 2.8 | 1.4 to 3.0 | |
+| The slowest pause, s | 1.2 to 1.5 | 0.9 to 1.4 | |
+| From the commit to the last reader, s | 1.3 to 2.5 | 1.5 to 2.1 | |
+| 10%, two syncs, s | 8.7, 8.4 | 5.6, 8.1 | 4.5 |
+| First version: the last host and the median one, s | 135, 62 | 84, 59 | 42 |
+| Its commit and its slowest pause, s | 54, 22 | 50, 13 | |
+| Its GB received, from stores, and written to disks | 570, 300, 306 | 376, 244, 197 | |
+| Its CPU-s of stores and of stagers | 1,447, 2,266 | 1,510, 2,582 | |
+
+- **All three goals are missed.** A sync of 2% takes three quarters of 0.6's time, but one run of each can't tell a quarter from a change in the machines' neighbours: 0.6 took 3.7 s in the pair before.
+- **One host was last in all eight new syncs,** about a second after the median host. It was also last in one of 0.6's first four.
+- **A third fewer bytes moved the median host's first version by only 3 s.** So links aren't the bound on these machines. Stores and stagers each use over 1,500 CPU-s, the tunnels run on the same cores, and the pause reads a spill file back.
+- The stagers' doubled cost was the busy loop. They still take 14% more than 0.6's.
+- Keepers fill beside the first sparse syncs, and took up to 11 GB from the stores in each. That and saving share the cores with the sync.
