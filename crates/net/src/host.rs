@@ -13,6 +13,7 @@ use rustix::{
     io::Errno,
     process::{Resource, Rlimit, geteuid, getpriority_process, getrlimit, setpriority_process, setrlimit},
     system::uname,
+    time::{ClockId, clock_gettime},
 };
 
 use crate::Url;
@@ -113,6 +114,11 @@ pub fn raise_file_limit() {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
+}
+
+/// The processor time that this thread has had.
+pub fn thread_cpu_time() -> std::time::Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it isn't negative")
 }
 
 /// This thread's niceness, which the threads that it starts inherit.

@@ -52,7 +52,7 @@ pub use fork::PerProcess;
 pub use fork::SocketFd;
 pub use host::{
     default_host_id, default_socket, host_name, is_damaged_metadata, knows_its_machine, make_private_dir,
-    raise_file_limit, runtime_dir, thread_niceness, try_thread_niceness,
+    raise_file_limit, runtime_dir, thread_cpu_time, thread_niceness, try_thread_niceness,
 };
 pub use link::{Dialling, Link, RoundTrip, Transport};
 pub use listener::{Greeted, Incoming, Listener, MAX_CONNECTIONS, share_of_files};

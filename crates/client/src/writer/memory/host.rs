@@ -1,12 +1,18 @@
 //! Arrays in host memory, with a snapshot beside them.
 
-use std::{collections::BTreeMap, sync::Arc, thread};
+use std::{
+    collections::BTreeMap,
+    iter::from_fn,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
 
 use futures::future::{BoxFuture, join_all, ready};
 use parking_lot::Mutex;
 use reshard_base::Result;
 use reshard_memory::Memory;
-use reshard_net::{thread_niceness, try_thread_niceness};
+use reshard_net::{thread_cpu_time, thread_niceness, try_thread_niceness};
 use reshard_plan::{Layout, MAX_EXTENT_BYTES, ReplicaSums, SnapshotPlan, Sources, Update};
 
 use super::{Compared, Inlet, RankLayout, WholeBytes, WriterMemory, pages::Pages};
@@ -21,13 +27,18 @@ const MAX_THREADS: usize = 16;
 /// would otherwise wait for it, while the readers' links are idle. See `journal/early-announcements.md`.
 const COMPARE_NICENESS: i32 = 8;
 const CROWDED_THREADS_PER_CORE: f64 = 1.5;
+/// It stops giving way once it has taken so many times as long as on idle cores, since other programs then get the gain.
+const MAX_SLOWDOWN: f64 = 3.0;
+/// A thread may wait this long for its first turn.
+const FIRST_TURN: Duration = Duration::from_millis(20);
 
 /// The memory of a writer whose arrays the host can address.
 pub struct HostMemory {
     layout: Arc<Layout>,
     plan: SnapshotPlan,
     threads: usize,
-    is_crowded: bool,
+    /// The share of a core that each thread has on an idle host.
+    core_share: f64,
     extents: Arc<Extents>,
 }
 
@@ -48,7 +59,7 @@ impl HostMemory {
         drop(Memory::private(plan.bytes() as usize)?);
         let extent = |index| Ok((index, Pages::new(Memory::private(layout.extent(index).len as usize)?)));
         let extents = layout.extents_of(rank).map(extent).collect::<Result<Vec<_>>>()?;
-        let (threads, is_crowded) =
+        let (threads, core_share) =
             threads_for(plan.bytes(), layout.bytes() / u64::from(hosts.max(1)), environment.threads());
         let populate = |share: &[(u32, Arc<Pages>)]| {
             let share = share.to_vec();
@@ -56,18 +67,18 @@ impl HostMemory {
         };
         join_all(extents.chunks(extents.len().div_ceil(threads).max(1)).map(populate)).await;
         let extents = Extents(extents.into_iter().map(|(index, pages)| (index, pages.into())).collect());
-        Ok(Self { layout, plan, threads, is_crowded, extents: extents.into() })
+        Ok(Self { layout, plan, threads, core_share, extents: extents.into() })
     }
 }
 
-/// A rank's threads, and whether they crowd its cores. It has the same share of its host's cores as of a host's bytes.
-fn threads_for(bytes: u64, host_bytes: u64, cores: usize) -> (usize, bool) {
+/// A rank's threads, and the cores for each. It has the same share of its host's cores as of a host's bytes.
+fn threads_for(bytes: u64, host_bytes: u64, cores: usize) -> (usize, f64) {
     let extents = bytes as usize / MAX_EXTENT_BYTES;
     let share = cores as f64 * bytes as f64 / host_bytes.max(1) as f64;
     let wanted =
         (share.round() as usize).clamp(extents / MAX_EXTENTS_PER_THREAD, extents / MIN_EXTENTS_PER_THREAD);
     let threads = wanted.min(cores).clamp(1, MAX_THREADS);
-    (threads, threads as f64 > CROWDED_THREADS_PER_CORE * share)
+    (threads, share / threads as f64)
 }
 
 impl WriterMemory for HostMemory {
@@ -92,13 +103,14 @@ impl WriterMemory for HostMemory {
             ready(Compared { index, updated, whole: Box::new(pages.clone()) });
             Ok(())
         };
-        let all = || for_each_on_threads(self.threads.min(extents.len()), extents.iter(), compare);
+        let (threads, is_crowded) =
+            (self.threads.min(extents.len()), CROWDED_THREADS_PER_CORE * self.core_share < 1.0);
         // A whole copy is far ahead of any link, and with one full extent for each thread there is little to overlap.
         let bytes: u64 = extents.iter().map(|index| layout.extent(*index).len).sum();
-        if self.is_crowded && update.wants_delta && bytes > (self.threads * MAX_EXTENT_BYTES) as u64 {
-            giving_way(all)
+        if is_crowded && update.wants_delta && bytes > (self.threads * MAX_EXTENT_BYTES) as u64 {
+            for_each_giving_way((threads, self.core_share), extents.iter(), compare)
         } else {
-            all()
+            for_each_on_threads(threads, extents.iter(), compare)
         }
     }
 
@@ -118,16 +130,25 @@ impl WholeBytes for Arc<Pages> {
     }
 }
 
-/// Runs `work` at a lower priority. That takes a thread, since only a privileged one could have its priority back.
-fn giving_way<T: Send>(work: impl Fn() -> T + Sync) -> T {
+/// [`for_each_on_threads`] at a lower priority, for as long as the threads get enough of their share of a core. That takes
+/// threads of its own, since only a privileged one could have its priority back.
+fn for_each_giving_way<T: Send>(
+    (threads, core_share): (usize, f64),
+    items: impl Iterator<Item = T> + Send,
+    work: impl Fn(T) -> Result<()> + Sync,
+) -> Result<()> {
+    let (mut items, began) = (items.peekable(), Instant::now());
+    let has_share = || began.elapsed() < FIRST_TURN + thread_cpu_time().mul_f64(MAX_SLOWDOWN / core_share);
     let lowered = || {
         try_thread_niceness(thread_niceness() + COMPARE_NICENESS);
-        work()
+        for_each_on_threads(threads, from_fn(|| items.next_if(|_| has_share())).fuse(), &work)
     };
     thread::scope(|scope| match thread::Builder::new().spawn_scoped(scope, lowered) {
         Ok(thread) => thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
-        Err(_) => work(),
-    })
+        Err(_) => Ok(()),
+    })?;
+    let threads = if items.peek().is_some() { threads } else { 1 };
+    for_each_on_threads(threads, items, work)
 }
 
 /// Works through `items` in their order, on this thread and `threads - 1` others.
@@ -137,7 +158,7 @@ pub(super) fn for_each_on_threads<T>(
     work: impl Fn(T) -> Result<()> + Sync,
 ) -> Result<()> {
     let items = Mutex::new(items);
-    let run = || std::iter::from_fn(|| items.lock().next()).try_for_each(&work);
+    let run = || from_fn(|| items.lock().next()).try_for_each(&work);
     thread::scope(|scope| {
         // If the system has no more threads to give, the others do their share.
         let helpers: Vec<_> =
@@ -161,16 +182,24 @@ mod tests {
         assert_eq!([4, 16, 64, 256].map(|cores| threads(520, 8, cores)), [1, 2, 8, 8]);
         assert_eq!([0, 100, 256, 1 << 20].map(|mib| threads(mib, 1, 32)), [1, 1, 4, MAX_THREADS]);
         assert_eq!([2, 8].map(|pinned_to| threads(2048, 8, pinned_to)), [2, 4]);
-        assert_eq!([4, 8, 64].map(|cores| threads_for(520 << 20, 4160 << 20, cores).1), [true, false, false]);
+        assert_eq!([4, 8, 64].map(|cores| threads_for(520 << 20, 4160 << 20, cores).1), [0.5, 1.0, 1.0]);
     }
 
     #[test]
-    fn only_the_work_gives_way_and_not_its_caller() {
-        let before = thread_niceness();
-        assert_eq!(
-            [giving_way(thread_niceness), thread_niceness()],
-            [(before + COMPARE_NICENESS).min(19), before]
-        );
+    fn work_gives_way_only_while_it_gets_a_core_and_its_caller_never_does() {
+        let (usual, seen) = (thread_niceness(), Mutex::new(Vec::new()));
+        let lowered = (usual + COMPARE_NICENESS).min(19);
+        let starve = |item| {
+            seen.lock().push((item, thread_niceness()));
+            thread::sleep(2 * FIRST_TURN);
+            Ok(())
+        };
+        for_each_giving_way((1, 1e-12), 0..2, starve).unwrap();
+        for_each_giving_way((1, 1.0), 2..5, starve).unwrap();
+        let seen = seen.into_inner();
+        // On a busy machine the first turn may be too late already.
+        assert_eq!(seen, [(0, lowered), (1, lowered), (2, seen[2].1), (3, usual), (4, usual)]);
+        assert_eq!(thread_niceness(), usual);
     }
 
     #[test]
