@@ -1,12 +1,6 @@
 //! Arrays in host memory, with a snapshot beside them.
 
-use std::{
-    collections::BTreeMap,
-    iter::from_fn,
-    sync::Arc,
-    thread,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, iter::from_fn, sync::Arc, thread, time::Duration};
 
 use futures::future::{BoxFuture, join_all, ready};
 use parking_lot::Mutex;
@@ -14,6 +8,7 @@ use reshard_base::Result;
 use reshard_memory::Memory;
 use reshard_net::{thread_cpu_time, thread_niceness, try_thread_niceness};
 use reshard_plan::{Layout, MAX_EXTENT_BYTES, ReplicaSums, SnapshotPlan, Sources, Update};
+use tokio::time::Instant;
 
 use super::{Compared, Inlet, RankLayout, WholeBytes, WriterMemory, pages::Pages};
 
