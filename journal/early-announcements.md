@@ -35,7 +35,7 @@ In the two rows with blocks over 2 s, the slowest trainers had half of their cor
 
 | Change | Cost |
 |---|---|
-| A compare of several extents runs on threads that are nicer by 8, if its host's ranks have over 1.5 threads for each core. | On full cores the median block is about 0.1 s longer. The slowest, for which every rank waits, showed no clear change. If other programs fill those cores too, the trainer waits longer. |
+| A compare of several extents runs on threads that are nicer by 8, if its host's ranks have over 1.5 threads for each core. | On full cores the median block is about 0.1 s longer. The slowest, for which every rank waits, showed no clear change. If other programs fill those cores too, it [stops giving way](bugs/busy-host-starves-the-compare.md). |
 | A voter's catalog and Raft threads are less nice by 10, if the process may do that. | None seen. An unprivileged voter still gains from the first change. |
 | A rank's early receipts are two round trips apart at least, and full batches of announcements 1.25 ms for each host. | Not measured by itself. |
 | A host that has heard of most deltas gets only the others with its hold, and the hash of the whole manifest. | If the hash differs, it asks again. It saves two round trips and the courier's copies, and wasn't in that run. On one machine all 30 holds of six hosts took this way. |

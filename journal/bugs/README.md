@@ -11,17 +11,21 @@ The [known issues](../../docs/known-issues.md) say what to do about each.
 - [Killed exports and jobs left parts, locks and folders](killed-exports-and-jobs-leave-files.md)
 - [A late wait takes a whole pass](late-wait-takes-a-pass.md)
 - [A long first load counts as a failure](long-first-load-counts-as-a-failure.md)
+- [A long queue silences a rank](long-queue-silences-a-rank.md)
 - [vLLM's LoRA wrappers hide parameters from some loaders](lora-wrappers-hide-a-loaders-parameters.md)
 - [A pass outlasts its pace, and one publish waits for the rest](pass-outlasts-its-pace.md)
 - [A publish copies a full holder's chains](publish-copies-a-full-holders-chains.md)
+- [Races on a choked link outlast the publish](races-on-a-choked-link-outlast-the-publish.md)
 - [A read gets `Full` while its node has no free file](read-gets-full-while-its-node-has-no-files.md)
 - [Repair gives way at each failed step of a chain](repair-gives-way-at-each-failed-step.md)
 - [A read at a restless far site takes over 6 s](restless-far-site-reads-slowly.md)
 - [A second limp among three voters lasts longer](second-limp-of-three-voters-lasts-longer.md)
 - [A very short `stage` can leave a lasting hold](short-stage-poll-holds-for-good.md)
+- [A slow owner holds up a whole version](slow-owner-holds-up-a-whole-version.md)
 - [A stager's upgrade strands a dead worker's hold](stagers-upgrade-strands-a-dead-workers-hold.md)
 - [Open: the real job doesn't always sync within 10 s](sync-misses-ten-seconds.md)
 - [Under FSDP, TRL's walk neither merges nor dequantises](trl-under-fsdp-neither-merges-nor-dequantises.md)
+- [Two of three voters once gave no answer after a Slurm job lost its first host](two-of-three-voters-once-gave-no-answer.md)
 
 ## Limits
 
@@ -93,6 +97,7 @@ Each file says how it ended.
 - [Two followers set sound logs aside](blink-sets-two-logs-aside.md)
 - [One unread log stopped the whole cluster](blocked-log-stops-cluster.md)
 - [A burst of changes was refused](burst-of-changes-is-refused.md)
+- [A busy host starves the compare](busy-host-starves-the-compare.md)
 - [Leases ran out in the leader's own queue](busy-leader-deletes-held-version.md)
 - [A busy link was taken for a wrong MTU](busy-link-deposes-leaders.md)
 - [One new key stopped all saves under plan caching](cached-plans-stop-saves.md)
