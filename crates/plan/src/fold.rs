@@ -25,15 +25,18 @@ impl Fold {
         if box_size == array_size {
             return Ok(Self::default());
         }
-        let mut left = array_size.iter().copied();
+        let mut left = array_size.iter().copied().peekable();
         let axis = |&len: &u64| {
             let mut lengths = Dims::from_elem(left.next()?, 1);
-            while lengths.iter().product::<u64>() < len {
+            while lengths.iter().product::<u64>() < len || (len == 0 && lengths.last() == Some(&1)) {
                 lengths.push(left.next()?);
             }
             (lengths.iter().product::<u64>() == len).then_some(lengths)
         };
-        let axes: Option<_> = box_size.iter().map(axis).collect();
+        let mut axes: Option<Vec<_>> = box_size.iter().map(axis).collect();
+        if let Some(last) = axes.as_mut().and_then(|axes| axes.last_mut()) {
+            last.extend(std::iter::from_fn(|| left.next_if_eq(&1)));
+        }
         axes.filter(|_| left.next().is_none()).map(Self).ok_or_else(|| {
             Error::invalid(format!(
                 "the array's shape {array_size:?} doesn't split each axis of size {box_size:?}"

@@ -44,8 +44,10 @@ fn ranks_must_agree_and_tile() {
 #[test]
 fn only_a_readers_array_may_split_its_axes_and_never_join_them() {
     let folded = |size: &[u64]| [Shard { size: size.to_vec(), box_size: Some(vec![8, 4]), ..rows(0, 8) }];
-    assert!(Demand::of(&folded(&[2, 4, 2, 2])).is_ok());
-    for size in [&[32][..], &[2, 16], &[8, 2], &[8, 4, 1], &[8, 0, 4], &[u64::MAX, 2, 4]] {
+    for size in [&[2, 4, 2, 2][..], &[8, 1, 4], &[8, 4, 1]] {
+        assert!(Demand::of(&folded(size)).is_ok());
+    }
+    for size in [&[32][..], &[2, 16], &[8, 2], &[8, 4, 2], &[8, 0, 4], &[u64::MAX, 2, 4]] {
         assert_refused(Demand::of(&folded(size)), &["\"w\"", "shape"]);
     }
     assert_refused(Declaration::new(&folded(&[2, 4, 4]), &[], 1), &["\"w\"", "only a reader"]);

@@ -75,7 +75,7 @@ pub fn or_folded(random: &mut Rng, shard: Shard) -> Shard {
     let mut size = shard.size.clone();
     for _ in 0..if size.is_empty() || random.bool() { 0 } else { random.usize(..=MAX_DIMS - size.len()) } {
         let axis = random.usize(..size.len());
-        let factors = Vec::from_iter((2..size[axis]).filter(|it| size[axis].is_multiple_of(*it)));
+        let factors = Vec::from_iter((1..=size[axis]).filter(|it| size[axis].is_multiple_of(*it)));
         if let Some(factor) = random.choice(factors) {
             size[axis] /= factor;
             size.insert(axis, factor);
