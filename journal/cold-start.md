@@ -50,3 +50,5 @@ The peak that is left is the node's shared buffer, which the rank maps. The lear
   engine's reload. Now the warm-up passes, and a first version waits for it.
 - **An engine that starts from a checkpoint still learns in its first pause.** Half of that was the two digests, at three passes each, so on the host they now take one. Python's collector took another 0.5 s, and now runs only if the tape has memory that the model can't reach.
   Learning from the checkpoint at the start would end the rest, but would be wasted whenever a trainer publishes other dtypes or buffers than the checkpoint has.
+- **NVFP4's experts in vLLM gain nothing yet.** The loader asks whether the gate's and the up projection's scales are equal. They differ in both kinds of noise and are equal in a version, so the first write finds that the loader would decide
+  otherwise. It runs the engine's reload, and the second update learns again. Reading every single number ahead, and not only the fixed ones, should end that.

@@ -135,6 +135,7 @@ Each file says how it ended.
 - [`store.close()` didn't wait for the save of a copied writer](close-misses-a-copied-writers-save.md)
 - [`close` returned although the last version never committed](close-returns-without-the-commit.md)
 - [A closed `Staged` stays held after its node dies](closed-stage-stays-held-after-its-node-dies.md)
+- [A cold start leaves a draft from another checkpoint with random weights](cold-start-leaves-a-draft-random.md)
 - [A full or hung `/tmp` stopped every read through a node](commits-full-tmp-stops-the-nodes-reads.md)
 - [One sick disk stopped a revert, and delayed every sparse commit](commits-slow-disk-blocks-reverts.md)
 - [Two machines of one image ended each other's holds](commits-vms-share-a-holder.md)
@@ -768,6 +769,7 @@ Each file says how it ended.
 - [A second restore gave the numbers of the first again](second-restore-reuses-numbers.md)
 - [A second revocation stopped the catalog](second-revocation-stops-the-catalog.md)
 - [A second `job resume` gave numbers other weights](second-try-of-resume-gives-numbers-other-weights.md)
+- [A server's own follower stays stopped after SIGTERM](servers-follower-stays-stopped.md)
 - [An engine ignores a setting that a version's own code reads indirectly](settings-of-own-code.md)
 - [SGLang's API keys left the route for loads open](sglang-api-keys-leave-the-load-route-open.md)
 - [SGLang drops the scales of Llama's FP8 blocks](sglang-drops-llamas-block-scales.md)
@@ -779,6 +781,7 @@ Each file says how it ended.
 - [Streamed chunks and partial rollouts named the wrong version](sglang-stream-chunks-name-the-wrong-version.md)
 - [SGLang stopped following under structured requests](sglang-with-structured-requests-stops-following.md)
 - [SGLang's draft rounds a preset's plain layers to FP8](sglangs-draft-rounds-plain-layers.md)
+- [A shard with a size refuses an array whose last axis has length 1](shard-refuses-a-last-axis-of-one.md)
 - [DoRA on a sharded embedding was merged wrongly](sharded-dora-embedding-merges-wrongly.md)
 - [Correct programs whose tensors share memory were refused](shared-memory-targets-falsely-refused.md)
 - [Another thread could free a shared tensor's storage during a copy](shared-storage-freed-during-a-call.md)

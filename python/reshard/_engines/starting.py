@@ -27,7 +27,7 @@ OWN_CALL = "x-reshard-own-call"
 OPTIONS = ("pin", "name", "max_behind", "max_paused", "running", "timeout")
 #: With remote code, these are the files that a `Publisher` adds by itself.
 CONFIGS = ("config.json", "generation_config.json")
-#: The pause before a follower that was killed is started again.
+#: The pause before a follower that was stopped or killed is started again.
 RESTART_S = 1.0
 PR_SET_PDEATHSIG = 1
 
@@ -48,6 +48,7 @@ def start(
     # That refuses a wrong value now, and not once the engine is up.
     _run("follow", *flags, "--help")
     waits = [f"--{flag}={options[key]}" for key, flag in _OF_EXPORT.items() if key in options]
+    print(f"reshard waits for a version of model {model!r} in the store", file=sys.stderr, flush=True)
     folder = _files(model, waits)
     if needs_tokenizer and all(it.name in CONFIGS or it.suffix == ".py" for it in folder.glob("[!.]*")):
         raise SystemExit(
@@ -108,12 +109,14 @@ def _files(model: str, flags: list[str]) -> Path:
 
 
 def _keep_running(command: list[str]) -> None:
-    """A follower exits with an error only if no retry could help, so the server then stops too."""
-    while (code := subprocess.run(command, stdin=subprocess.DEVNULL).returncode) < 0:
+    """A follower exits with an error only if no retry could help, so the server then stops too.
+
+    After SIGTERM it exits with 0, and leaves the replica ready however far that falls behind.
+    """
+    while subprocess.run(command, stdin=subprocess.DEVNULL).returncode <= 0:
         time.sleep(RESTART_S)
-    if code:
-        logging.getLogger("reshard").error("the server stops, since its follower has failed")
-        os.kill(os.getpid(), signal.SIGTERM)
+    logging.getLogger("reshard").error("the server stops, since its follower has failed")
+    os.kill(os.getpid(), signal.SIGTERM)
 
 
 def _follow_until_the_end_of(parent: int, arguments: list[str]) -> None:

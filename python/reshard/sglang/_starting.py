@@ -5,6 +5,7 @@ from __future__ import annotations
 from typing import Any
 
 import requests
+from sglang.srt.arg_groups.model_path_hook import load_format_forced_by_path
 from sglang.srt.server_args import ServerArgs, add_load_format_choices
 
 from reshard._engines import starting
@@ -35,6 +36,11 @@ def _rewrite(args: Any) -> None:
     )
     args.served_model_name = args.served_model_name or model
     args.load_format, args.model_loader_extra_config = "dummy", "{}"
+    # A draft would start as a dummy too, and no version fills one from another checkpoint.
+    if (draft := args.speculative_draft_model_path) == model:
+        args.speculative_draft_model_path = args.model_path
+    elif draft and args.speculative_draft_load_format is None:
+        args.speculative_draft_load_format = load_format_forced_by_path(draft) or "auto"
     # That warm-up doesn't use `requests`, so it would be refused like any call before the first version.
     args.skip_server_warmup |= args.disaggregation_mode != "null"
 

@@ -55,3 +55,13 @@ def _rewrite(args: Any) -> None:
     args.load_format, args.model_loader_extra_config = "dummy", {}
     args.weight_transfer_config = args.weight_transfer_config or WeightTransferConfig(backend="reshard")
     args.middleware = list(dict.fromkeys([*args.middleware, FOLLOWED]))
+    _rewrite_draft(args, model)
+
+
+def _rewrite_draft(args: Any, model: str) -> None:
+    """A draft would start as a dummy too, and no version fills one from another checkpoint."""
+    spec = {key.replace("-", "_"): it for key, it in (args.speculative_config or {}).items()}
+    if (draft := args.spec_model or spec.get("model")) == model:
+        args.spec_model, args.speculative_config = None, spec | {"model": args.model}
+    elif draft:
+        args.speculative_config = {"draft_load_config": {"download_dir": args.download_dir}} | spec

@@ -33,19 +33,22 @@ def check(serving, store, model, folder, monkeypatch, capfd, *options) -> None:
             assert server.answers_as(trainer, [5, 17, 40])
             assert requests.get(f"{server.url}/v1/models").json()["data"][0]["id"] == model
 
-            (follower,) = (
-                it for it in psutil.Process(server._process.pid).children() if "follow" in it.cmdline()
-            )
-            follower.kill()
-            nudge(trainer, by=0.3)
-            store.pin(model, version := publisher.publish().wait(), "live", move=True)
-            assert store.wait_applied(model, version, names=["replica"]) == ["replica"]
-            assert server.versions_of_an_answer() == ["2"] and server.answers_as(trainer, [5, 17, 40])
+            for stop in (psutil.Process.kill, psutil.Process.terminate):
+                stop(follower := _follower_of(server))
+                until(lambda it=follower: not it.is_running())
+                nudge(trainer, by=0.3)
+                store.pin(model, version := publisher.publish().wait(), "live", move=True)
+                assert store.wait_applied(model, version, names=["replica"]) == ["replica"]
+                assert server.versions_of_an_answer() == [str(version)]
+                assert server.answers_as(trainer, [5, 17, 40])
 
-            (follower,) = (
-                it for it in psutil.Process(server._process.pid).children() if "follow" in it.cmdline()
-            )
+            follower = _follower_of(server)
             server.kill_its_first_process()
             until(lambda: not follower.is_running() or follower.status() == psutil.STATUS_ZOMBIE)
     print(log := "".join(capfd.readouterr()))
     assert not any(it in log for it in ("through buffers", "reshard keeps a second copy", "reshard runs "))
+
+
+def _follower_of(server) -> psutil.Process:
+    (follower,) = (it for it in psutil.Process(server._process.pid).children() if "follow" in it.cmdline())
+    return follower
