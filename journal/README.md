@@ -259,6 +259,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [record-check](record-check.md) | One checker, written apart from the product, judges a record of calls. | |
 | [check-of-the-transfer-layer](check-of-the-transfer-layer.md) | The record for 0.7, fills and rescues beside 0.6, and two figures of the simulation that were chance. | |
 | [checking-streams-and-late-saving](checking-streams-and-late-saving.md) | An independent record of shared connections, late saving, overlapping views and `load`. | |
+| [checking-coded-bytes](checking-coded-bytes.md) | An independent record of coded links and disks, first copies, spare keepers, steps, `diff` and the archive. | |
 | [check-of-adapters-and-votes](check-of-adapters-and-votes.md) | What an independent check tried on dicts, votes, launches, adapters and vLLM, and what it found. | |
 | [checking-launches-holds-and-watches](checking-launches-holds-and-watches.md) | An independent check tried to break the rules for launches, holds, waits, watches and imports. | |
 | [slow-parts](slow-parts.md) | A seccomp filter makes disks slow or hung. | |
