@@ -15,7 +15,7 @@ A rank then gave up its sign of life after 4 s, and its connection closed for si
 
 ## What is left
 
-It is open. The fix below passed its own tests, but with it and the fix of [a slow owner](slow-owner-holds-up-a-whole-version.md), seed 80 of the simulation refused a read wrongly. That isn't traced, so neither is in place.
+It is open. The fix below passed its own tests, but with it and the fix of [a slow owner](slow-owner-holds-up-a-whole-version.md), seed 80 of the simulation refused a read, so neither is in place. There a pin was removed while its reader's pull was stuck, and the node left the version that it held. Neither fix touches that rule.
 
 A rank leaves its sign of life open while it searches for the leader, and sends the next as soon as that is answered. A silent connection that still has a call takes others again once the peer is heard.
 

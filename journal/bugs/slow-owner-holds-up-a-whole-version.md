@@ -15,7 +15,7 @@ An owner that had delivered 40% of its share, and was never silent for long, was
 
 ## What is left
 
-It is open. The fix below passed its own tests, but with it and the fix of [a long queue](long-queue-silences-a-rank.md), seed 80 of the simulation refused a read wrongly. That isn't traced, so neither is in place.
+It is open. The fix below passed its own tests, but with it and the fix of [a long queue](long-queue-silences-a-rank.md), seed 80 of the simulation refused a read, so neither is in place. There a pin was removed while its reader's pull was stuck, and the node left the version that it held. Neither fix touches that rule.
 
 Where owners take whole extents, the last host is left if it needs over a third of the time so far, as it is over a sixteenth with patches.
 
