@@ -11,7 +11,7 @@ A job of four hosts lost its first, which led the catalog, and its last, about 1
 ## Cause
 
 Not known. The script threw the error away, and the nodes' logs went through the lost host. Either the two voters elected no leader, or Slurm had ended their nodes, after which [two of three wait for the third](stall-of-three-voters.md).
-The test then passed 86 times in a row on a busy machine. The same loss without Slurm, 0 to 3 s after a publish, gave a leader within 1.3 s in each of 144 runs.
+The test then passed 87 times in a row on a busy machine. The same loss without Slurm, 0 to 3 s after a publish, gave a leader within 1.3 s in each of 144 runs.
 
 ## Fix
 
