@@ -1,6 +1,8 @@
 """The manual's links lead somewhere, and the journal's index is complete."""
 
 import re
+import subprocess
+import sys
 from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
@@ -38,6 +40,12 @@ def test_every_decision_has_a_row_in_the_journals_index():
     entries = {entry.name for entry in INDEX.parent.glob("*.md")} - {INDEX.name}
     missing = sorted(entries - set(listed))
     assert not missing, f"add a row to journal/README.md for {', '.join(missing)}"
+
+
+def test_the_index_of_bugs_is_current():
+    printed = subprocess.check_output([sys.executable, ROOT / "scripts/index-bugs"], text=True)
+    is_current = (ROOT / "journal/bugs/README.md").read_text() == printed
+    assert is_current, "run `scripts/index-bugs > journal/bugs/README.md`"
 
 
 def test_every_loop_of_restarts_waits_only_for_what_a_restart_could_worsen():
