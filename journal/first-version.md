@@ -55,7 +55,7 @@ A quarter of `halvard-delta`, with 16 reader hosts on 94 Mbit/s and TLS, took 0.
 - **Such extents are admitted two at a time** if the last one came at under 400 MB/s while owners were asking, and until one has come. Loopback and long links are exempt.
   The price is a later commit, at 5.7 s for 3.3 with plain bytes, which blocks no trainer. Where nobody owns, the stores' links bind and second copies already come last, so they keep their eight places.
 - **Requests to hosts span eight owned extents,** from 20 up to 64. Models with few parcels in an extent keep their windows.
-- **A host isn't left until it is behind by eight owned extents,** or 30% of the transfer, unless it is the last. The wider windows lengthen the margin too, and the two weren't timed apart.
+- **A host isn't left until it is behind by eight owned extents,** or 30% of the transfer, unless it is [the last](bugs/slow-owner-holds-up-a-whole-version.md). The wider windows lengthen the margin too, and the two weren't timed apart.
 - **On a fast link the windows hold 25 ms,** up to four times the usual. Four times had raised one host's intake from 5.5 to 6.9 GB/s in an earlier probe. The rule itself hasn't been timed.
 
 ## What failed, and wrong guesses

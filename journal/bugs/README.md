@@ -11,7 +11,6 @@ The [known issues](../../docs/known-issues.md) say what to do about each.
 - [Killed exports and jobs left parts, locks and folders](killed-exports-and-jobs-leave-files.md)
 - [A late wait takes a whole pass](late-wait-takes-a-pass.md)
 - [A long first load counts as a failure](long-first-load-counts-as-a-failure.md)
-- [A long queue silences a rank](long-queue-silences-a-rank.md)
 - [vLLM's LoRA wrappers hide parameters from some loaders](lora-wrappers-hide-a-loaders-parameters.md)
 - [A pass outlasts its pace, and one publish waits for the rest](pass-outlasts-its-pace.md)
 - [A publish copies a full holder's chains](publish-copies-a-full-holders-chains.md)
@@ -21,11 +20,9 @@ The [known issues](../../docs/known-issues.md) say what to do about each.
 - [A read at a restless far site takes over 6 s](restless-far-site-reads-slowly.md)
 - [A second limp among three voters lasts longer](second-limp-of-three-voters-lasts-longer.md)
 - [A very short `stage` can leave a lasting hold](short-stage-poll-holds-for-good.md)
-- [A slow owner holds up a whole version](slow-owner-holds-up-a-whole-version.md)
 - [A stager's upgrade strands a dead worker's hold](stagers-upgrade-strands-a-dead-workers-hold.md)
 - [Open: the real job doesn't always sync within 10 s](sync-misses-ten-seconds.md)
 - [Under FSDP, TRL's walk neither merges nor dequantises](trl-under-fsdp-neither-merges-nor-dequantises.md)
-- [Two of three voters once gave no answer after a Slurm job lost its first host](two-of-three-voters-once-gave-no-answer.md)
 
 ## Limits
 
@@ -480,6 +477,7 @@ Each file says how it ended.
 - [Any local user could drive a replica](local-user-drives-a-vllm-replica.md)
 - [Any local user could read the catalog's newest entries](local-user-reads-the-catalogs-log.md)
 - [A long list of readers was never handed to a new leader](long-list-is-never-handed-in.md)
+- [A long queue silences a rank](long-queue-silences-a-rank.md)
 - [After some 600 failed publishes in a row, a job never published again](long-trail-ends-the-job.md)
 - [A weak credential got `NotFound` where it should get `Denied`](lookup-comes-before-the-role.md)
 - [Five voters lost a commit to two disks that were known to be bad](lost-logs-of-five-elect-a-leader.md)
@@ -807,6 +805,7 @@ Each file says how it ended.
 - [Saving a small model waits for a slow disk](slow-holder-of-a-small-model-is-never-passed-by.md)
 - [The leader passed sound keepers over, and took a slow one back](slow-keepers-are-misjudged.md)
 - [The last copy on a slow disk was never read](slow-last-copy-is-never-read.md)
+- [A slow owner holds up a whole version](slow-owner-holds-up-a-whole-version.md)
 - [A slow rack's copies were moved out and back](slow-rack-has-its-copies-moved-out-and-back.md)
 - [A snapshot that took over 120 s never arrived](slow-snapshot-never-arrives.md)
 - [One array task's end deleted its siblings' clusters](slurm-array-task-deletes-its-siblings-clusters.md)

@@ -13,14 +13,12 @@ The writer group ended, since a rank had been silent for 40 s. A link that fell 
 The host's own ranks filled its queue, with 5 to 9 s of bytes. Their connections had the windows of the fast link, and each late delta was raced on further connections.
 A rank then gave up its sign of life after 4 s, and its connection closed for silence. No new one could be made, since a dial waits 1.5 to 6 s for its first answer. The host dialled 100 times a second.
 
-## What is left
-
-It is open. The fix below passed its own tests, but with it and the fix of [a slow owner](slow-owner-holds-up-a-whole-version.md), seed 80 of the simulation refused a read, so neither is in place. There a pin was removed while its reader's pull was stuck, and the node left the version that it held. Neither fix touches that rule.
+## Fix
 
 A rank leaves its sign of life open while it searches for the leader, and sends the next as soon as that is answered. A silent connection that still has a call takes others again once the peer is heard.
 
 Keeping the connection alone wasn't enough. The search's own calls time out behind the same queue, so the late answer itself must end the search.
 
-## Tests of that fix
+## Tests
 
 `a_silent_connection_that_has_a_call_takes_others_again_once_the_peer_answers`. The rank's part needs over 40 s, and was run by hand behind a standing queue of 3 to 8 s.

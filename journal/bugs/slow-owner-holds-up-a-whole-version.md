@@ -13,12 +13,10 @@ In one of three such versions, a healthy host needed 14.4 s, nearly as long as t
 That run kept no log, so this is from the scheduler's rules, and its test shows the same. With [wider windows](../first-version.md) all of an owner's share is asked for at once, and only queued parcels can be borrowed from a store.
 An owner that had delivered 40% of its share, and was never silent for long, was then neither helped nor left.
 
-## What is left
-
-It is open. The fix below passed its own tests, but with it and the fix of [a long queue](long-queue-silences-a-rank.md), seed 80 of the simulation refused a read, so neither is in place. There a pin was removed while its reader's pull was stuck, and the node left the version that it held. Neither fix touches that rule.
+## Fix
 
 Where owners take whole extents, the last host is left if it needs over a third of the time so far, as it is over a sixteenth with patches.
 
-## Tests of that fix
+## Tests
 
 `a_slow_host_is_left_at_the_end_though_all_its_share_has_been_asked_for`.

@@ -12,7 +12,7 @@ use std::{
 use parking_lot::Mutex;
 use reshard_base::{
     Error, ErrorCode, ErrorKind, FeatureLevel, Result, Sighting, Stamp,
-    timing::{ATTEND_PATIENCE, CLIENTS_RECONNECT_WITHIN, KEEPALIVE, PATIENCE},
+    timing::{ATTEND_PATIENCE, CLIENTS_RECONNECT_WITHIN, KEEPALIVE, PATIENCE, RANK_SILENT_WHILE_AWAITED},
 };
 use reshard_net::{Address, Connection, Endpoint, Lane, Load, RoundTrip};
 use reshard_wire::message::{CatalogRequest, CatalogResponse, PeerRequest, PeerResponse};
@@ -135,6 +135,8 @@ impl Bearings {
 struct Attempt<'a> {
     address: &'a str,
     patience: Duration,
+    /// Where the call is left open if the voter is silent.
+    unanswered: &'a mut Option<(String, Connection)>,
     /// The leader to which that voter should pass the request on.
     around: Option<String>,
     may_wait: bool,
@@ -203,10 +205,11 @@ impl Session {
     ) -> Result<CatalogResponse> {
         let search = &self.bearings.search;
         let (manner, mut failures, mut refusals, mut put_offs) = (Manner::of(request), 0, 0, 0);
+        let mut unanswered = None;
         loop {
             // Only the leader deserves a long wait. A rank that spent one on a silent follower would lose its group.
             if failures > 0 && patience_for(request) > PATIENCE {
-                Box::pin(self.call_leader(&CatalogRequest::Ping, &mut 0)).await?;
+                Box::pin(self.find_leader(unanswered.take())).await?;
             }
             let (address, around) = search.lock().route();
             let patience = patience_for(request).max(PATIENCE * (1 + failures / FAILURES_PER_PATIENCE));
@@ -221,8 +224,14 @@ impl Session {
                     refusals = 0;
                     let is_joining = manner.joins && !self.bearings.has_joined.load(Relaxed);
                     let may_wait = (manner.is_poll || is_joining) && put_offs < MAX_PUT_OFFS;
-                    let attempt =
-                        Attempt { address: &address, patience, around, may_wait, keepalive_ms: None };
+                    let attempt = Attempt {
+                        address: &address,
+                        patience,
+                        unanswered: &mut unanswered,
+                        around,
+                        may_wait,
+                        keepalive_ms: None,
+                    };
                     self.ask_or_await(connection, attempt, manner, request).await
                 }
                 Err(error) if error.is_transient() => Err(error),
@@ -272,6 +281,26 @@ impl Session {
             self.bearings.found.send_if_modified(|found| found.take_if(|it| *it == address).is_some());
             Box::pin(self.await_turn(manner, at_least.max(PAUSE_PER_FAILURE * failures))).await;
             failures = (failures + 1).min(MAX_FAILURES);
+        }
+    }
+
+    /// Searches for the leader, unless it first answers the sign of life that it had left `unanswered`.
+    async fn find_leader(&self, unanswered: Option<(String, Connection)>) -> Result<()> {
+        let answered = async {
+            let (voter, mut connection) = unanswered?;
+            connection.set_patience(RANK_SILENT_WHILE_AWAITED);
+            let CatalogReply { response, passed_on, .. } = connection.recv().await.ok()?;
+            connection.recycle();
+            (matches!(response, Ok(CatalogResponse::Attended { .. })) && !passed_on).then_some(voter)
+        };
+        let search = async { self.call_leader(&CatalogRequest::Ping, &mut 0).await };
+        tokio::select! {
+            biased;
+            found = search => found.map(drop),
+            Some(voter) = answered => {
+                self.bearings.search.lock().follow(voter);
+                Ok(())
+            }
         }
     }
 
@@ -325,7 +354,7 @@ impl Session {
     async fn ask_voter(
         &self,
         mut connection: Connection,
-        Attempt { address, patience, around, may_wait, keepalive_ms }: Attempt<'_>,
+        Attempt { address, patience, unanswered, around, may_wait, keepalive_ms }: Attempt<'_>,
         request: &CatalogRequest,
     ) -> Result<Result<CatalogResponse>> {
         *self.bearings.round_trip.lock() = connection.round_trip();
@@ -342,6 +371,13 @@ impl Session {
         self.unless_succeeded(address, patience, connection.send(&call)).await?;
         let sent = tokio::time::Instant::now();
         let CatalogReply { sighting, passed_on, revocations, stores, feature_level, response } = loop {
+            // A rank hangs up only once it has found the leader again. Behind a long queue, this is its only way there.
+            if matches!(request, CatalogRequest::Attend { .. })
+                && let Err(error) = self.unless_succeeded(address, patience, connection.await_message()).await
+            {
+                *unanswered = Some((address.to_owned(), connection));
+                return Err(error);
+            }
             if let Some(reply) =
                 self.unless_succeeded(address, patience, connection.recv_or_keepalive()).await?
             {

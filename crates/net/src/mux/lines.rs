@@ -8,7 +8,7 @@ use std::{
     future::poll_fn,
     sync::{
         Arc, Weak,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -52,6 +52,8 @@ struct Line {
     outcome: SetOnce<Result<Established>>,
     calls: AtomicUsize,
     large_calls: AtomicUsize,
+    /// Whether it has ever been shelved. Only then does choosing take its connection's lock.
+    was_shelved: AtomicBool,
 }
 
 /// A connection whose handshake is done.
@@ -84,6 +86,12 @@ impl Drop for Ticket {
 impl Line {
     fn established(&self) -> Option<Established> {
         self.outcome.get()?.as_ref().ok().cloned()
+    }
+
+    fn takes_calls(&self) -> bool {
+        let is_shelved =
+            self.was_shelved.load(Relaxed) && self.established().is_some_and(|it| it.mux.is_shelved());
+        !is_shelved && self.calls.load(Relaxed) < MAX_CALLS
     }
 
     /// Waits for the handshake. Only a caller that has `patience` counts the time itself.
@@ -122,9 +130,12 @@ impl Lines {
             let stream = mux.open(load).map(|id| CallStream::new(mux.clone(), id, Some(ticket)));
             match stream.filter(|stream| is_new || endpoint.may_reuse(stream, (address, lane), &access)) {
                 Some(stream) => return Ok((stream, access, protocol)),
-                None => self.remove(&key, &line),
+                None if mux.is_shelved() => line.was_shelved.store(true, Relaxed),
+                None => {
+                    self.remove(&key, &line);
+                    mux.retire();
+                }
             }
-            mux.retire();
             if is_new {
                 return Err(Error::unavailable("the connection was closed"));
             }
@@ -150,8 +161,7 @@ impl Lines {
         let mut directory = self.0.lock();
         let (peers, extra) = (directory.by_peer.len(), directory.count - directory.by_peer.len());
         let lines = directory.by_peer.entry((key.0.clone(), key.1)).or_default();
-        let usable =
-            lines.iter().filter(|line| line.runtime == key.2 && line.calls.load(Relaxed) < MAX_CALLS);
+        let usable = lines.iter().filter(|line| line.runtime == key.2 && line.takes_calls());
         let is_long = lines.iter().any(|line| line.established().is_some_and(|it| it.is_long));
         // A heavy call gains more from a connection of its own than it loses by a handshake, but for a far peer's patches.
         let waits = if is_long { load.is_whole() } else { load.is_heavy() };
@@ -169,8 +179,8 @@ impl Lines {
         if let Some(best) = best.clone().filter(|_| !wants_more) {
             return (Ticket::new(best, load), false);
         }
-        let (outcome, calls, large_calls) = Default::default();
-        let line = Arc::new(Line { runtime: key.2, patience, outcome, calls, large_calls });
+        let (outcome, calls, large_calls, was_shelved) = Default::default();
+        let line = Arc::new(Line { runtime: key.2, patience, outcome, calls, large_calls, was_shelved });
         lines.push(line.clone());
         directory.count += 1;
         let chosen = best.filter(|_| !waits);

@@ -69,6 +69,8 @@ struct State {
     arrivals: VecDeque<u32>,
     /// Whether a client's connection takes no more calls, and closes after its last.
     is_retired: bool,
+    /// The same, but only until the server is heard again. Behind a long queue no handshake would get through.
+    is_shelved: bool,
     last_used: Instant,
     /// Since when the server has been silent, while a ping is unanswered.
     silent_since: Option<Instant>,
@@ -135,6 +137,7 @@ impl Driver {
             last_id: 0,
             arrivals: VecDeque::new(),
             is_retired: false,
+            is_shelved: false,
             last_used: Instant::now(),
             silent_since: None,
         };
@@ -182,16 +185,22 @@ impl Mux {
         }
     }
 
+    /// Whether a call has found it silent for too long, and it still is.
+    fn is_shelved(&self) -> bool {
+        self.state.lock().is_shelved
+    }
+
     /// Begins a client's stream, unless the connection is no longer fit for one. Nothing is sent yet.
     fn open(&self, load: Load) -> Option<u32> {
         let state = &mut *self.state.lock();
         // This process may have been too starved to see the peer's answer, or its goodbye.
         state.advance();
         let wire = state.wire.as_ref().ok()?;
-        let is_dead = state.silent_since.is_some_and(|since| {
+        state.is_shelved |= state.silent_since.is_some_and(|since| {
             since.elapsed() >= if wire.socket.is_resending() { LOST_AFTER } else { STALLED_AFTER }
         });
-        if is_dead || state.is_retired || state.last_id == u32::MAX {
+        if state.is_shelved || state.is_retired || state.last_id == u32::MAX {
+            state.close_if_done();
             return None;
         }
         let inflow = Inflow::of_answers(state.receiver.is_long(wire));
@@ -242,10 +251,11 @@ impl State {
         }
         wire.shrink();
         let is_silent = self.silent_since.is_some_and(|since| since.elapsed() >= LOST_AFTER);
-        if self.is_retired && is_silent {
+        let is_over = self.is_retired || self.is_shelved;
+        if is_over && is_silent {
             wire.socket.discard_unsent_on_close();
         }
-        if self.is_retired && (is_silent || self.is_clear() || self.last_used.elapsed() >= MAX_IDLE) {
+        if is_over && (is_silent || self.is_clear() || self.last_used.elapsed() >= MAX_IDLE) {
             self.end(Ending::closed());
         }
     }

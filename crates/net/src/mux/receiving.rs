@@ -247,6 +247,7 @@ impl State {
 
     fn hear(&mut self) {
         (self.receiver.heard, self.receiver.is_dry, self.silent_since) = (Instant::now(), false, None);
+        self.is_shelved = false;
     }
 
     fn put_aside(&mut self) -> io::Result<()> {

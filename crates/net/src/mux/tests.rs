@@ -190,6 +190,24 @@ async fn a_stalled_peer_keeps_its_connection_for_a_while_and_for_good_once_it_an
     }
 }
 
+#[tokio::test]
+async fn a_silent_connection_that_has_a_call_takes_others_again_once_the_peer_answers() {
+    let (mux, mut peer) = client();
+    let waiting = open(&mux, Load::MESSAGES).unwrap();
+    mux.state.lock().silent_since = Some(Instant::now() - STALLED_AFTER);
+    assert!(open(&mux, Load::MESSAGES).is_none() && mux.is_shelved());
+    peer.write(&Frame::Pong.encode(0), &[], None).await.unwrap();
+    while mux.is_shelved() {
+        tokio::task::yield_now().await;
+    }
+    assert!(open(&mux, Load::MESSAGES).is_some());
+
+    mux.state.lock().silent_since = Some(Instant::now() - STALLED_AFTER);
+    assert!(open(&mux, Load::MESSAGES).is_none() && mux.state.lock().wire.is_ok());
+    drop(waiting);
+    assert!(mux.state.lock().wire.is_err());
+}
+
 /// A socket whose packets are lost. It counts the bytes that aren't acknowledged.
 struct CutOff(Arc<Mutex<u64>>);
 

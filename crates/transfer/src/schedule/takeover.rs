@@ -2,7 +2,7 @@
 //!
 //! A source is judged against its peers and not against a fixed time, because under load every source seems slow.
 //! And it isn't enough that a store would be sooner: it always would, since it has the bytes already, but what it
-//! sends twice delays everyone. So a source is *left* only if it is far behind, or silent at the end, or the last with patches. Short of that, a host with
+//! sends twice delays everyone. So a source is *left* only if it is far behind, or silent at the end, or the last with patches or owned extents. Short of that, a host with
 //! room on its link *borrows* from the stores, which decline while they have anything else to send.
 
 use std::{collections::VecDeque, time::Duration};
@@ -26,6 +26,8 @@ const FAR_BEHIND: f64 = 0.4;
 const SHARE_IN_A_LAST_MARGIN: f64 = 0.1;
 /// At the end of a long transfer of patches, a host lags if it needs more than this share of the time so far.
 const SHARE_IN_A_TAIL: f64 = 1.0 / 16.0;
+/// The same if owners take whole extents. All that is left of a slow one's share is then asked for, and can't be borrowed.
+const SHARE_IN_AN_OWNED_TAIL: f64 = 1.0 / 3.0;
 /// At most one source in this many is left at a time. When many are slow, the cause isn't theirs.
 const SOURCES_PER_LAGGARD: usize = 6;
 /// A store is borrowed if it would need less than this share of the time, since both estimates are rough.
@@ -165,8 +167,10 @@ impl Scheduler {
         let is_last = circumstances.is_all_located && usual_share >= 1.0 && circumstances.has_room;
         let usual = quantile(took, 0.5)?;
         // Every host waits for the slowest owner, while the stores have nothing left to do.
-        let is_tail = is_last && circumstances.takes_patches && elapsed > 2 * SOURCE_LATE_AT_LEAST;
-        let tail = usual.max(elapsed.mul_f64(SHARE_IN_A_TAIL));
+        let has_tail = circumstances.takes_patches || self.slack > 0.0;
+        let is_tail = is_last && has_tail && elapsed > 2 * SOURCE_LATE_AT_LEAST;
+        let share = if circumstances.takes_patches { SHARE_IN_A_TAIL } else { SHARE_IN_AN_OWNED_TAIL };
+        let tail = usual.max(elapsed.mul_f64(share));
         if is_tail && source.tier != Tier::Store && source.needs(now, 0) > Some(tail.as_secs_f64()) {
             return Some(tail);
         }

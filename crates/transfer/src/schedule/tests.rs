@@ -296,6 +296,15 @@ fn a_host_that_may_be_waiting_for_an_extent_is_left_only_once_it_is_behind_by_mo
 }
 
 #[test]
+fn a_slow_host_is_left_at_the_end_though_all_its_share_has_been_asked_for() {
+    let (mut host, asked) = (Host::new(64, 2), std::cell::Cell::new(0u64));
+    (host.windows.tiers, host.windows.per_source, host.scheduler.slack) = ([64; 4], 64, 0.3);
+    let trickle = || 200 + 300 * asked.replace(asked.get() + 1).saturating_sub(15);
+    let slowed = host.run(|source, _| if source == "h1" { trickle() } else { 200 });
+    assert!(slowed.ms < 3000, "{slowed:?}");
+}
+
+#[test]
 fn windows_follow_a_fast_link() {
     let for_stores =
         |gbit: f64| routes(512, 1, &[]).windows(512, 512, gbit * 30.0).tiers[Tier::Store as usize];
