@@ -23,6 +23,7 @@ The [known issues](../../docs/known-issues.md) say what to do about each.
 - [A stager's upgrade strands a dead worker's hold](stagers-upgrade-strands-a-dead-workers-hold.md)
 - [Open: the real job doesn't always sync within 10 s](sync-misses-ten-seconds.md)
 - [Under FSDP, TRL's walk neither merges nor dequantises](trl-under-fsdp-neither-merges-nor-dequantises.md)
+- [Two of three voters once gave no answer after a Slurm job lost its first host](two-of-three-voters-once-gave-no-answer.md)
 
 ## Limits
 
@@ -590,6 +591,7 @@ Each file says how it ended.
 - [A pin on an abandoned run renumbered the next job](pin-on-an-abandoned-run-renumbers-the-next-job.md)
 - [A pin returns while no store with a copy is up](pin-returns-while-no-store-has-a-copy.md)
 - [A pin returns with both copies in one rack](pin-returns-within-one-rack.md)
+- [A pin that moves off one stuck version twice fails a read](pin-that-moves-twice-fails-a-read.md)
 - [A pin waits for a restarted store's whole scrub](pin-waits-for-a-restarted-stores-whole-scrub.md)
 - [A pinned follower's `wait` returned another cluster's version](pinned-followers-wait-returns-another-clusters-version.md)
 - [Pins that changed while a model had another archive were dropped](pins-changed-beside-another-bucket-are-dropped.md)

@@ -67,6 +67,8 @@ codes! {
     UnknownMessage = "unknown_message",
     /// The process's release can't run at the cluster's feature level, or the call takes a higher level.
     UnsupportedFeatureLevel = "unsupported_feature_level",
+    /// No store gives the version now, and the pin or the latest number that led to it has moved on.
+    VersionLeft = "version_left",
     /// The version can't be read, since it was lost between its commit and its saving.
     VersionLost = "version_lost",
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use reshard_base::{Error, ErrorKind};
+use reshard_base::{Error, ErrorCode, ErrorKind};
 use reshard_wire::Selector;
 
 use crate::{Held, Store};
@@ -34,13 +34,14 @@ pub(crate) fn may_move_on(selector: &Selector, error: &Error) -> bool {
 
 impl MovingOn {
     /// Notes that a held version wasn't read, and tells whether to resolve again. A selector that doesn't wait gets
-    /// the error once it has led to the same version twice.
+    /// the error once it has led to the same version twice, unless it has moved on from that.
     pub fn resolves_again(&self, selector: &Selector, number: u64, error: &Error) -> bool {
         if !may_move_on(selector, error) {
             return false;
         }
         let mut last = self.0.lock();
         let is_dead_end = last.take().is_some_and(|last| (&last.selector, last.number) == (selector, number));
+        let is_dead_end = is_dead_end && error.code != ErrorCode::VersionLeft;
         if is_dead_end && !selector.waits() {
             return false;
         }
@@ -75,6 +76,22 @@ impl MovingOn {
             _ = Box::pin(Held::take(store, model, beyond, true)) => {}
             () = Box::pin(removal) => {}
             () = tokio::time::sleep(RETRY_LOST_AFTER) => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_version_that_the_selector_still_means_is_a_dead_end() {
+        let (pin, lost) = (Selector::Pin("best".into()), Error::not_found("lost"));
+        let left = Error::not_found("left").with_code(ErrorCode::VersionLeft);
+        for (error, is_dead_end) in [(lost, true), (left, false)] {
+            let moving_on = MovingOn::default();
+            assert!(moving_on.resolves_again(&pin, 3, &error));
+            assert_eq!(moving_on.resolves_again(&pin, 3, &error), !is_dead_end);
         }
     }
 }

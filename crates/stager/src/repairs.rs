@@ -2,7 +2,7 @@
 
 use std::{convert::Infallible, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use reshard_base::{Error, Result, timing::UNREADABLE_AFTER};
+use reshard_base::{Error, ErrorCode, Result, timing::UNREADABLE_AFTER};
 use reshard_session::Session;
 use reshard_transfer::pull::{Progress, Pull};
 use reshard_transfer::schedule::LossCheck;
@@ -72,6 +72,7 @@ fn left(model: &str, number: u64) -> Error {
     Error::not_found(format!(
         "no store gives all of version {number} of model {model:?}, and the call no longer means that version"
     ))
+    .with_code(ErrorCode::VersionLeft)
 }
 
 /// Returns once no source has given some part for a while.
