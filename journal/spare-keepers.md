@@ -81,3 +81,18 @@ On real processes, `far-half-replaced --link-mbit 100` ran once on each side, on
 | Is left with a tenth of its link | **1.56** | 1.17 |
 | Stays so, in the next three syncs | 0.91 to 0.94 | 1.05 |
 | Stalls for ever longer, in four syncs | 1.18 in the median, and **1.47** at worst | 1.06 |
+
+## On a quiet machine
+
+Release 0.6 and 36f0af7b ran the first eight versions of `far-half-replaced` in turn, three times each, on 32 AMD EPYC cores with links of 100 Mbit/s. A range is over the three runs.
+
+| | 0.6 | With spares |
+|---|---|---|
+| An undisturbed sync, s | 0.72 to 0.75 | 0.72 to 0.73 |
+| The others' sync while half of the hosts are replaced, s | 2.10 to 2.63 | 0.74 to 0.85, which is 1.03 to 1.17 times the usual |
+| The newcomers' load, s | 5.6 to 6.1 | 2.3 to 3.0 |
+| MB from the stores in that version, of a model of 67 MB and a change of 3 MB | 25.0 | 9.5 to 11.7 |
+| MB that the site's hosts receive in an undisturbed sync | 15 | 21, after about 80 more once to fill the spares |
+| A sync of 2% on links of 1,000 Mbit/s, ms | 209 to 248 | 199 to 208 |
+
+So spares cost a sync no time here, but two fifths more traffic inside the site. In the same runs `small-version` took 8.2 to 8.8 ms, against 0.6's 7.3 to 9.1.
