@@ -854,6 +854,7 @@ Each file says how it ended.
 - [`status` calls versions unreadable that repair is about to bring back](status-tells-to-remove-versions-that-repair-would-bring-back.md)
 - [A steady publisher made the scrub overdue](steady-publisher-makes-scrub-overdue.md)
 - [A stop during a restart waited twice for the log](stop-during-a-restart-waits-twice.md)
+- [A stopping node strands a hold](stopping-node-strands-a-hold.md)
 - [`store.close()` succeeded though pinned publishes never committed](store-close-hides-versions-that-never-committed.md)
 - [`store.close()` returned while an earlier writer's version was unsaved](store-close-passes-over-an-earlier-writers-version.md)
 - [A store in a crash loop stopped all saving](store-in-a-crash-loop-stops-saving.md)

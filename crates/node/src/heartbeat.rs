@@ -117,7 +117,6 @@ async fn news(node: &Node) {
 pub(crate) async fn say_goodbye(node: &Node) {
     node.pulse.stopping.store(true, Relaxed);
     _ = timeout(GOODBYE_TIME, beat(node, &mut Sent::default())).await;
-    node.session.remove_claims().await;
 }
 
 /// A leader that doesn't have this host's models, such as a new one, is told them at once.

@@ -258,6 +258,8 @@ async fn serve(config: NodeConfig, lanes: Lanes, stop: impl Future<Output = ()>)
     }
     // Waited for, since that is what removes the socket's file.
     accepting.shutdown().await;
+    // Only now can no reader ask for another hold, which the next process would need the token to end.
+    node.session.remove_claims().await;
     let mut told_to_stop = matches!(result, Ok(Ending::Stopped));
     tracing::info!("the node has stopped");
     let result = result.or_else(|error| voter_failure::restart_if_damaged(&folder, error));

@@ -134,6 +134,18 @@ def test_400_holds_fit_in_1024_descriptors(make_cluster):
     assert int(holder("len(os.listdir('/proc/self/fd'))")) < 900
 
 
+def test_a_stopping_node_keeps_its_token_for_as_long_as_it_takes_holds(make_cluster):
+    cluster = make_cluster(["voter", "store", "store"], slow_disks=True).up()
+    host = cluster.hosts[2]
+    folder = host.socket.with_name(f"{host.socket.name}.holds")
+    publish(cluster.connect(), "m", 1)
+    (token,) = until(lambda: list(folder.glob("token.*")), "a token")
+    host.slow_file.write_text("500")
+    host.node.terminate()
+    until(lambda: not token.exists() or not host.socket.exists(), "the node to give up either")
+    assert not host.socket.exists(), "its next process couldn't end a hold that it takes now"
+
+
 @known_bug("stagers-upgrade-strands-a-dead-workers-hold", AssertionError, r"\['dead', 'lives'\] ==")
 def test_a_hold_ends_if_its_reader_dies_while_its_node_gets_a_new_id(make_cluster):
     cluster = make_cluster(["voter", "store", "stager"]).up()
