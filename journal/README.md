@@ -11,6 +11,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 
 | Entry | Decision | Since then |
 |---|---|---|
+| [other-systems](other-systems.md) | Where torchstore's time goes, and which ideas come from other planners | |
 | [layout-encoding](layout-encoding.md) | Tensors that are cut alike form one class, so a layout stores nothing for each box. | |
 | [byte-order](byte-order.md) | Messages name the order of staged bytes by a hash of the plan. | |
 | [copy-kernel](copy-kernel.md) | Copies go in tiles, and large ones are streamed past the cache. | |
@@ -115,6 +116,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [chains](chains.md) | Each delta is a file of its own that names its parent. | |
 | [chain-length](chain-length.md) | A chain is compacted after 8 to 32 deltas. | |
 | [room](room.md) | A store that is short of room compacts early. | |
+| [upkeep-by-chain](upkeep-by-chain.md) | A store collects and takes stock only in the chains that have changed. | |
 | [sticky-holders](sticky-holders.md) | An extent stays with the stores that have its chain. | A holder that fails gets a [stand-in](stand-ins.md). |
 | [stand-ins](stand-ins.md) | Another store takes the delta of a holder that is away or late. | |
 | [racks](racks.md) | Copies go to different racks. Saving waits for that and for a third copy, and the commit doesn't. | |
@@ -256,12 +258,15 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [last-check](last-check.md) | An independent record with followers, finished upgrades, forced majorities and quotas, and a review of the changed tests. | |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The fixes of 0.6 leave a sparse sync as quick as it was. | |
 | [full-run-of-mutants](full-run-of-mutants.md) | The mutants that survived a run of all of them, why, and what catches each now. | |
+| [check-of-release-0.7](check-of-release-0.7.md) | Real clusters of three releases are upgraded, and the tests of 0.6, the scripts of old bugs and a fresh clone are run. | |
 | [record-check](record-check.md) | One checker, written apart from the product, judges a record of calls. | |
+| [checking-the-last-fixes](checking-the-last-fixes.md) | An independent check of the upgrade's plain extents, infinities, stopping nodes, couriers and repair in 0.7. | |
 | [check-of-the-transfer-layer](check-of-the-transfer-layer.md) | The record for 0.7, fills and rescues beside 0.6, and two figures of the simulation that were chance. | |
 | [checking-streams-and-late-saving](checking-streams-and-late-saving.md) | An independent record of shared connections, late saving, overlapping views and `load`. | |
 | [checking-coded-bytes](checking-coded-bytes.md) | An independent record of coded links and disks, first copies, spare keepers, steps, `diff` and the archive. | |
 | [check-of-adapters-and-votes](check-of-adapters-and-votes.md) | What an independent check tried on dicts, votes, launches, adapters and vLLM, and what it found. | |
 | [checking-launches-holds-and-watches](checking-launches-holds-and-watches.md) | An independent check tried to break the rules for launches, holds, waits, watches and imports. | |
+| [engine-record](engine-record.md) | An independent record of real vLLM and SGLang replicas under kills and pauses, with each token checked against its version. | |
 | [slow-parts](slow-parts.md) | A seccomp filter makes disks slow or hung. | |
 | [running-the-recipes](running-the-recipes.md) | A script runs the manual's recipes as they are written. | |
 | [checks](checks.md) | A test that can't run says so, and fails in CI. | Its lanes are superseded by [quick checks](quick-checks.md). |
@@ -290,6 +295,8 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [tests-on-a-stalling-disk](tests-on-a-stalling-disk.md) | Two tests failed by chance, and only a disk that stalls often showed why. | |
 | [syncs-on-one-machine](syncs-on-one-machine.md) | Each kind of fault at default settings, and the gain over a commit that read chains back | |
 | [three-versions-in-turn](three-versions-in-turn.md) | The first working version, release 0.4.0 and the present code at default settings, and what became slower | |
+| [measurements-of-0.7](measurements-of-0.7.md) | Release 0.7 in turn with 0.6, the first working version, gloo and Mooncake, against its goals | |
+| [earlier-figures](earlier-figures.md) | What the manual's page of performance had before 0.7 | |
 | [the-worst-sync](the-worst-sync.md) | 300 versions with faults at three sites. A far site leaves a quiet store, and a commit passes a silent rack by. | |
 | [syncs-on-twelve-machines](syncs-on-twelve-machines.md) | Saving, stand-ins and relaunches with the real job's bytes on each host | |
 | [quicker-fills](quicker-fills.md) | Saving gives way to a relaunched trainer's fill, and both read past the page cache | |

@@ -53,7 +53,7 @@ Downloads have no checksum of their own. At first one bit that flipped on the wa
 
 ## What it costs
 
-The goals were 80% of a plain parallel client's rate, and syncs under 10% slower. The [figures](../docs/reference/performance.md#the-archive) are in the manual.
+The goals were 80% of a plain parallel client's rate, and syncs under 10% slower. The [figures](earlier-figures.md#the-archive) are in the manual.
 
 - **Bytes.** Every tenth of 40 versions of 800 MiB, with 0.024% changed in a step, took 804.6 MiB. Restoring one took 786 MiB of memory, while a store was killed.
 - **The first measurement met both goals only in part.** Where the link is the limit, a whole upload had 95% of `curl`'s rate. With no limit it had 27%. Archiving every step slowed the median sync by 0 to 6%. But a sync that began during a whole upload took 0.1 s longer, and 0.5 s longer on the shared link.

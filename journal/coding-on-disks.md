@@ -26,7 +26,7 @@ At first that pair arose whenever repair copied a file of release 0.6, or one st
 The search takes each 64 KiB from the plain file where that passes its checksums, and fills the doubtful parts from the coded file's block. So such a pair needs each 64 KiB right in one copy, where two of a kind need each 4 KiB.
 It mostly also mends damage to the same 64 KiB, if that has hit only mantissas in the coded file.
 
-The search is still needed where a store compacts after an upgrade what the other had compacted before it.
+[Compaction after an upgrade](bugs/new-base-makes-a-mixed-pair.md) makes none either. The search is still needed beside a file that is plain because its proof has failed.
 
 ## The proof
 

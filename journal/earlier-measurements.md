@@ -8,7 +8,7 @@ reasons behind each miss. [The manual](../docs/reference/performance.md) has the
 bound** is the most bytes that one host must receive, over its link's rate.
 
 The main job is 140 GB from 256 writers to 512 readers, on 96 hosts with 200 Gbit/s links. Its scale model, `halvard`,
-divides bytes and link rates by 534, and keeps every count and the bound. [The benchmark](../docs/reference/benchmark.md) runs it with a
+divides bytes and link rates by 534, and keeps every count and the bound. [The benchmark](../bench/benchmark.md) runs it with a
 process for each rank and links capped by the kernel.
 
 No run had a wrong byte or a failed read. Unless it says otherwise, a figure covers the versions after the first in three
@@ -277,7 +277,7 @@ For a model of 140 GB on these hosts, with the default of 4 retained versions. T
 | Store's disk | 2 GB/s, synced | To write 8.75 GB within the 5.6 s that the links take. If it is slower, use more stores or `durability = "memory"`. |
 | Voter | A disk that syncs in milliseconds | Every commit and hold waits for it. The log holds no tensor bytes. |
 | Links | 200 Gbit/s | An inference host receives 140 GB in 5.6 s, and relays nearly as much. |
-| Cores for TLS | About 19 more on each inference host | At that rate, from its [cost per GB](../docs/operations/security.md#what-it-costs). On a fabric that you trust, use `init --plain`. |
+| Cores for TLS | About 19 more on each inference host | At that rate, from its [cost per GB](#the-cost-of-tls). On a fabric that you trust, use `init --plain`. |
 
 The memory budgets default to a half (staging) and a quarter (store) of the cgroup's limit, or of the machine. So an
 inference host with less than 560 GB needs `stage_memory` set. A store with less memory than its share serves from its
@@ -363,7 +363,7 @@ Release builds, as root, on a 32-core Linux machine that was busy with other wor
 | `--seed 34 --seconds 840 --voters 3` | tmpfs | 154 | 13,293 | 50,779 | 32.8 s |
 | `--seed 32 --seconds 900 --voters 3`, all kinds but `roll-back` | tmpfs | 179 | 13,043 | 50,971 | 30.4 s |
 
-The [modes for separate machines](../docs/internals/testing.md#on-separate-machines) ran for 846 s on 12 VMs of one core each, with TLS and release 0.2.0's code:
+The [modes for separate machines](../testing/README.md#on-separate-machines) ran for 846 s on 12 VMs of one core each, with TLS and release 0.2.0's code:
 five voters that store, three more stores, three stagers and a machine with no node. The record has 13,969 versions, 54,339
 reads and seven surveys, and no violation with `--skew-ms 50`. The clocks were at most 39 ms apart. The checker refused each of
 six copies with one entry spoiled. The longest time with no commit at all was 8.4 s, around faults that left no quorum.
@@ -400,3 +400,15 @@ CPU time than that. Inputs were at most 4 KiB, and there is no address sanitizer
 | `cut` | Cuts, patched and undone; one run of two minutes | 16.8 | |
 | `extent` | Extent files | 8.9 | 450 |
 | `workload` | Workload files | 12.7 | 610 |
+
+## The cost of TLS
+
+This is the CPU time of sender and receiver together, for 4 MiB messages over loopback, in two runs on one core of a busy 32-core Xeon virtual machine with AVX-512:
+
+| | TCP | TCP with TLS | Unix socket |
+|---|---|---|---|
+| CPU-seconds per GB | 0.35 to 0.42 | 0.82 to 0.86 | 0.40 to 0.41 |
+
+```sh
+taskset -c 0 cargo run --release -p reshard-net --example measure
+```

@@ -36,3 +36,35 @@ The script now undoes a patch from copies of the files. Both patches also have m
 - Chaos rejects any commit of ranks that gave no step, even if they happened to be in step.
 - In the simulation, a version that waits for a rack may be called lost only after more faults than a saved version must survive.
 - Damage that a machine's other files hide excuses a loss only if it hit a whole file that hasn't been written again.
+
+## The run for 0.7
+
+The patches had been cut to those of the five promises and of the rules, and moved with the crates. Most had never run in their new form. All 261 ran on 3f404b18, and one newer mutant on a later commit.
+At first 252 were caught. No survivor showed a fault in the product, and none was deleted. Each was caught after the change in the last column.
+
+| Mutant | Why it survived | What changed |
+|---|---|---|
+| `returned-staged-stays-a-lease` | **A gap.** The simulation and Python both name a tenure themselves, so nothing tested the one that Rust's `Reader::stage` chooses. | The new scenario `a_staged_version_is_only_leased_if_its_caller_says_so` |
+| `rule-a-dicts-towers-are-quantised` | **A gap.** The test's model has two lists of blocks beside its language model, and the mutant lets only a single tower pass. | The test also tries a single tower. |
+| `stream-passes-its-window` | Its test waited for ever for the connection to end. | The test fails after a minute. |
+| `sim-free-surplus-unchecked` | Its check was 1,000 seeds, which we stopped after nine minutes. So it may not be a survivor. | It is now `surplus-is-freed-unchecked`, and a test of the leader alone catches it. |
+| `chaos-serve-damaged-bytes` | A minute of chaos made only five flips, and no reader got wrong bytes. Whether the scrub came first or a later check caught them is not known. | It is now `store-serves-damaged-bytes`. Four of the store's tests catch it, and depend on no timing. |
+| `saving-waits-for-a-dead-writer` | It was harmless. The leader also forgets a writer that has ended, and saves an unknown writer's versions at once. | It removes both rules. |
+| `keeper-serves-unchecked-pieces` | A move had put it on the same line in another branch. There the whole extent goes to a host that checks its seal. | It is back on the pieces. |
+| `reader-writes-before-pulling` | It applied, and no longer compiled. | It uses the new names. |
+| `reader-trusts-its-cells` | Its Python test failed, but it had no `Expect` line, so the script looked for Rust's words. | It has the line, and so has `live-reader-trusts-its-check`. The dry run now refuses such a patch. |
+
+The checks weren't run without their mutants here. That rests on CI, except for chaos, whose checks each name the rule that must be broken.
+
+### What it cost
+
+It took about 85 minutes, on 8 cores and for the last quarter on 14, in three lanes that each kept a tree and built incrementally. A driver with the rule of `scripts/mutants` ran them.
+
+| Check | One mutant, on about three cores |
+|---|---|
+| A crate's own tests | 2 to 70 s |
+| A scenario | 15 s for a change in the client, and up to 200 s for one in a crate below it |
+| Chaos | 50 to 370 s |
+| The simulation's 100 seeds | 40 to 500 s, since all seeds run even after one has failed |
+
+We had expected compiling to take most of the time. With incremental builds, the simulations took as much. For the last third of their mutants we therefore ended each at its first expected failure, which took 6 to 77 s.

@@ -68,7 +68,7 @@ The newcomers miss the aim of 1.3 times their bound. I guessed that they waited 
 I put that down to a newcomer being the courier, since a host gives couriers one second. So loading hosts are no longer couriers, and they pace what they relay. Three later runs had both changes, and a check after every parcel.
 The sync beside the newcomers then took 1.04, 1.37 and 1.15 times the usual, and the newcomers still 1.5 times their bound. Rebuilding and checking took 0.54 to 0.73 s in `doubling`, where it had taken 0.25.
 
-Those runs are in [the manual](../docs/reference/performance.md#joiners-laggards-and-far-sites). They miss two more aims. A change of 3 MB sends 0.12 of its size back, against 0.05, and a whole version 0.03, so I take most of that for heartbeats.
+Those runs are in [the manual](earlier-figures.md#joiners-laggards-and-far-sites). They miss two more aims. A change of 3 MB sends 0.12 of its size back, against 0.05, and a whole version 0.03, so I take most of that for heartbeats.
 And the trainer's site took 1.3 to 1.5 times as long with far readers, against 1.1. Those readers' 32 hosts share its cores, as other workloads did, and no run told that cause from others. Nor is the one run of `real-slice` with 139 CPU-seconds explained.
 
 ## What each rule gains

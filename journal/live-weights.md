@@ -45,8 +45,23 @@ check the map only on the values that it was recorded with.
 A value that reaches Python is a guard. One that was the same for the noise and the version, such as "no NaN", is replayed in each pause. One that differed, such as the scale of a KV cache, makes its tensor *fixed*:
 the load is recorded again with its real values, and any change to it is left to the engine. The rank then copies the version out of the homes into new buffers, so it needs no network in that pause.
 
+The check sees only the model, so a load that [runs other code than the engine's](bugs/live-map-misses-a-cache-outside-the-model.md) gets no map.
+
 Three things that the check can't see have rules of their own. A load that [drops a cache](bugs/live-map-keeps-what-other-code-wrote.md) gets no map, since only a forward pass would make that again. Nor does one that calls a collective on weights, since
 ranks replay different tensors; vLLM's online FP8 does that under tensor parallelism. And EPLB and offloading put other weights at the same addresses, which a reader would "mend", so they never get one.
+
+## When a rank has no map
+
+In these cases a rank keeps buffers for everything, and runs the engine's own reload:
+
+| Case | For how long |
+|---|---|
+| The engine has slept, or has run `reload_weights` or `reset_weights`, or a write has failed. | It learns a new map once two updates have none of these between them. An engine that sleeps in every step never does. |
+| The engine has replaced the memory of a weight on this rank, or other code has called the model's `load_weights`. | For that update and the next, in which the rank learns again. SGLang doesn't after replacing memory. |
+| An attribute that the model can reach has changed, as when a forward pass has made a cache. | If the engine's reload resets that attribute, until the engine restarts. Otherwise the rank learns again, and the new map ignores it. |
+| The loader works on another thread or outside torch, or exchanges weights between ranks, as `--quantization fp8` does under tensor parallelism. The log says why. | For all versions with these tensors. |
+| A value that the loader reads into Python has changed, such as the scale of a KV cache. NVFP4's global scales may change freely. | The rank learns again in the next update. Each new map that serves no update doubles that wait. |
+| EPLB, elastic expert parallelism or offloading moves weights as the engine serves, or tensors are streamed. | Always. |
 
 ## Figures
 

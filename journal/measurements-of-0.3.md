@@ -125,4 +125,4 @@ Sums are slower for short rows: 1.6 GB/s for transposed arrays, and as little fo
 `cargo run --release -p reshard-plan --example chain_length`: a store rebuilds an extent of 32 MiB from its base and 32 deltas
 of 2% in 84 ms, from memory and with its checksums ([details](chain-length.md)).
 
-[Security](../docs/operations/security.md#what-it-costs) has the cost of TLS.
+[Earlier measurements](earlier-measurements.md#the-cost-of-tls) has the cost of TLS.

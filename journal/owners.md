@@ -78,7 +78,7 @@ From four stores, at 375 Mbit/s, on one VM of 8 cores. Every byte changes. Each 
 | `experts` | 1.25 | 3.82 | 2.35 | 2.16, 2.02 | 1.7 |
 | `pipeline-stages` | 1.07 | 3.31 | 2.02 | 1.83 | 1.7 |
 
-The aim was 1.3, and only `replicas` meets it. On a second VM, with the final code, [none did](../docs/reference/performance.md#fleets-with-unequal-demands): they took 1.4 to 2.0 times their bounds.
+The aim was 1.3, and only `replicas` meets it. On a second VM, with the final code, [none did](earlier-figures.md#fleets-with-unequal-demands): they took 1.4 to 2.0 times their bounds.
 An owner can't start until its first extent has been stored twice and has crossed a store's link, which the second copies are filling. With 32 extents the last owner
 started after 0.7 s, and then had 1.4 s to send. In `experts` and `pipeline-stages` the stores' links carry two copies of a model that is twice any host's demand, so the commit alone takes 0.9 to 1.2 s, and the last extents still have two hops to go.
 Ownership by order of arrival would start all owners early, and was not built.

@@ -79,6 +79,16 @@ rather than `finish`, because only the coordinator runs `finish` and a commit ne
 
 That is over 200 times. Other work took CPU from both, so the ratio needs repeating on a quiet machine.
 
+## What converting costs
+
+`bench/scripts/adapters.py fsdp2|lora` synced a 330 MB Qwen3-MoE from 8 CPU ranks to one transformers model, with 2% of the trained weights changed. These are medians of 15 rounds in seconds, on 32 idle AMD EPYC cores, as with `--trust-disk`.
+
+| Source | Sync | The same tensors, unconverted | The framework's own way |
+|---|---|---|---|
+| FSDP2, `names="checkpoint"` | 0.126 | 0.109 | 1.10, `full_tensor()` |
+| FSDP2, a generator | 0.132 | 0.109 | 1.10 |
+| FSDP2, `merge_lora` on attention | 0.122 | 0.049, merged beforehand | 1.48, `full_tensor()` and a merge |
+
 ## Deltas on real steps
 
 The first run started from the bf16 checkpoint as loaded, and changed about 0.2% of elements at a learning rate of 1e-6.

@@ -38,6 +38,15 @@ A scale for a whole tensor is refused. Whenever the one largest element changed,
 
 ## What a step costs
 
-[The guide](../docs/guides/fp8.md#cost) has the table. The aim was under a quarter of the bytes in bf16, and the first measurement, of all of SmolLM2-135M, gave 39%. A fit over the steps suggested 97 kB of fixed overhead, which was a wrong guess:
+These are the kilobytes that a reader received for one Adam step of SmolLM2-135M. Each is the median of steps 7 to 12 of `bench/scripts/training_deltas.py --steps 12 --quantize fp8-block fp8-channel mxfp8`, with `--only model.layers` for the layers.
+
+| Published | Learning rate | bf16 | `fp8-block` | `fp8-channel` | `mxfp8` |
+|---|---|---|---|---|---|
+| The layers | 1e-6 | 388 | 37 (10%) | 39 | 39 |
+| The layers | 1e-5 | 2,182 | 256 (12%) | 269 | 263 |
+| The whole model | 1e-6 | 570 | 220 (39%) | 222 | 221 |
+| The whole model | 1e-5 | 3,189 | 1,266 (40%) | 1,276 | 1,271 |
+
+The aim was under a quarter of the bytes in bf16, and the first measurement, of all of SmolLM2-135M, gave 39%. A fit over the steps suggested 97 kB of fixed overhead, which was a wrong guess:
 the layers alone cost 37 kB of 388. The other 182 kB are the tied embedding, which no engine quantises, which is 21% of this model, and which changes more steadily than the layers.
 So this model misses the aim. One whose embedding and head are 3%, as in Llama's 70B, would be at about 16%. That is worked out, not run.

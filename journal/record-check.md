@@ -210,3 +210,84 @@ fork, or a change of protocol version. [The changelog](../CHANGELOG.md) lists th
 | A run that stalled at its start never surveyed the disks | The mutant that deletes a freed parent broke `kept` and `progress`, but not `copies` | A stall ends with a survey |
 | Two mutants still applied, with fuzz, but inside other functions | The dry run passed, and neither compiled | They were made afresh |
 | `--load` gave up if no voter was listening yet | All five parts exited when started together with the nodes | It waits 90 s |
+
+## The record for release 0.7
+
+A tester who had written none of the code (a model) recorded the Python clients on 10 to 13 hosts, with five voters. It found no loss and no wrong answer.
+The record had five cores of a machine whose load was 50 to 200, so no time here is a measurement.
+
+| Code | Runs | Calls | Commits | Exact reads | Launches | Faults |
+|---|---|---|---|---|---|---|
+| "Keep a stopping node's token until its socket has closed" | 21 | 596,042 | 24,642 | 152,184 | 405 | 304 |
+| Just after "Make two tests as strict as they were", in a debug build | 11 | 254,357 | 10,723 | 65,712 | 229 | 145 |
+
+The faults were of 69 kinds, and 84 promises were judged. The checker caught all 44 lies that were planted in one record, and all 43 in another.
+
+| New path | Promise | Times reached |
+|---|---|---|
+| Claims | No earlier trainer commits after one, or opens a writer again. | 279 claims, 588 refusals |
+| Cancelled streams | A read that is cut short changes no array, and harms no other on its connection. | 7,082 |
+| Coded files | They decode to their seals, with a decoder that shares no code with the product, and two copies are the same. | 11,555 files in all looks at the disks |
+| Chains on 0.6's | That release founds the cluster and trains. Its files then take new deltas, and are compacted into coded ones. | 3 runs; 586 and 106 such chains in those looks |
+| Late saving | At most 32 versions are unsaved, and each has its new bytes on two hosts. The most was 32. | 1,621 met unsaved |
+| `load` | It is exact, or leaves no version and writes nothing later. | 6,254. With 300 MB, 24 more failed half way, and 131 reads were exact. |
+| Limping leaders | They are replaced within 25 s. | 15 of 15 |
+| Far sites | Reads stay exact when half of the hosts go. | 5 |
+
+### The alarms
+
+| Alarm | Verdict |
+|---|---|
+| In one run, a store had 74 and then 76 deltas under a listed version, and at most 45 some seconds later. | Not proved. A holder folds its chain before it takes a 65th, but a stand-in takes a delta without looking at what it has. Held versions had kept an old chain there, which [such deltas can join](bugs/stand-in-keeps-a-run-of-deltas.md). No read was wrong. |
+| `status --check` passed 2.5 s after silent damage. | [A limit of the fault model](bugs/check-passes-on-unread-damage.md) |
+| It failed twice on a healthy cluster. | The rule's fault. A version that it was waiting for had been removed before it was saved. |
+| Two waits of 2 s for saving timed out. | Those disks were too small on purpose, and `status` said so. |
+| A trainer was replaced by nobody. | The rule's fault. Its successor was killed inside `claim`, so calls are now recorded before they are sent. |
+
+### Three fixes that had no tester
+
+| Fix | What was tried | Result |
+|---|---|---|
+| [A stopping node's token](bugs/stopping-node-strands-a-hold.md) | Readers ask for a hold just as their node stops, mostly with the leader. | 12 leases were stranded in 220 stops. After a second fix, none in 590. |
+| [A pin that leaves a version twice](bugs/pin-that-moves-twice-fails-a-read.md) | The same from Python, with overwritten arrays | The read still failed. That is fixed. |
+| [A long queue](bugs/long-queue-silences-a-rank.md) | Ranks stay for 60 s behind a queue of 3 to 12 s. In two runs the leader is then paused or killed. | All six groups committed. That of 0.6 ended. |
+| [A slow owner](bugs/slow-owner-holds-up-a-whole-version.md) | Of six hosts, one or two slow down to a 25th, pause or die during a whole version. | Every read was exact. A healthy host took at most 7.1 s, and 3.5 s with no fault. |
+
+### Tests that their own authors had changed
+
+| Test | Verdict |
+|---|---|
+| The drill `flip-both` | As strict. In a coded file it flips a mantissa, which only a checksum finds. |
+| `coded_and_mixed_pairs_mend_themselves_and_each_other` | As strict: it still wants one exact file, and has four more cases. |
+| The compare's niceness, and the engines' cold start | Stricter |
+| `announcements_stand_for_the_manifest_only_where_they_equal_it` | Weaker: a host could have asked for the whole manifest every time. It counts bytes again, now on the client's own connections. |
+| SGLang's engine that has never had weights | Weaker: the first refused version could write unseen, and had the same weights as the later ones, which would have hidden their writes. Seven misfits come first again, and the eighth has other weights. |
+
+This record has no archive, engines, `step:N` or `diff`. Its trainers were too fast for the five minutes after which a version is saved, and it doesn't count the bytes that cross to a far site.
+
+## The last record for 0.7
+
+Another tester (a model) repeated that record on the release wheel of 0f10f298, after the last fixes. It found no loss and no wrong answer. Nothing was run twice, and the machine's load was 20 to 175.
+
+Eight runs had 181,009 calls, 7,471 commits, 47,032 exact reads and 155 launches, under 87 faults of 40 kinds. Beside them, 150 stops of nodes stranded none of 591 holds.
+Under 12 more faults, 75 large reads were exact, and the 15 loads that failed half way broke no rule. Two of the eight runs had an alarm:
+
+| Alarm | Verdict |
+|---|---|
+| After a force, a listed and saved version had an extent on no disk. | [A risk of a force](bugs/force-lacks-what-its-survivor-missed.md). The survivor had been cut off for 2 s. Meanwhile the version's last hold was closed, and retention deleted it: a list from then lacks it. The survivor missed that, so it listed the version again. `status` called it unreadable, and the recipe removes such versions. A second one came back the same way after its pin had moved, and its read raised `NotFound`. |
+| A publish never got its outcome. | False. A trainer of 0.6 had been told to stop before the upgrade, and one rank had left. Such a client exits at its next timeout and records nothing, and this one was gone within 2.3 s. No client saw that publish. |
+
+The script planted its lies while that record was still being written, which gave a third alarm. The whole record has none. In two whole records the checker caught 84 of 87 lies.
+It missed an empty list of readers twice, both in a run's first 5 s, and the rule demands only readers that have been open for 2 s. The third lie dropped a reader from a wait, which goes unnoticed only if enough are left.
+
+The rules that had been loosened for 0.7 hid nothing here. No chain of any kind passed 59 deltas, and `status --check` never needed the excuse of a removal.
+The checker now allows a publish's `Conflict` to name a force, and each such text said only that the group or the claim had ended.
+
+| Changed test | Verdict, from reading it |
+|---|---|
+| [The launcher waits for voters to catch up.](bugs/a-test-wipes-a-voter-while-another-starts.md) | The test's assertions are the same. It no longer wipes a voter during the founding by chance, and that stall is a limit of the fault model. Its later rounds are safe, since a new voter gets its seat only once it has caught up. |
+| Repair's looks, with 8,000 gaps | Stricter: its bounds for each gap are the same, and the list now passes 4,096. |
+| [The mutants' checks](full-run-of-mutants.md#the-run-for-07) | Stricter. But only the store's own tests now catch a store that serves damaged bytes, and chaos isn't shown to. |
+| The chart's scheduler | As strict: no assertion or limit changed. |
+
+This repeat had no three voters, three copies, full disks, memory durability, long silences of leases or planned rolling restarts. Nor had it the archive, spill files that fail, or the bound of five minutes on saving.

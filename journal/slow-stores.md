@@ -28,4 +28,4 @@ they fetch those deltas later, and the few chains that lie on both must move. Am
 ## What is left
 
 A store's link was cut to 5 Mbit/s, with a queue of 64 MiB that drops nothing. The second version of 30% then filled that queue, every call of that host timed out, and its silent ranks ended the writer group, with either rule.
-That queue holds 100 s of the link's bytes. The host's own deltas fill it, and [a rank now outlasts that](bugs/long-queue-silences-a-rank.md). But [their races can still fail a publish](bugs/races-on-a-choked-link-outlast-the-publish.md).
+That queue holds 100 s of the link's bytes. The host's own deltas fill it, and [a rank now outlasts that](bugs/long-queue-silences-a-rank.md). But [their races still cost time](bugs/races-on-a-choked-link-outlast-the-publish.md).

@@ -50,7 +50,7 @@ on a busy machine, 1 GiB cost the server 2.6 CPU-seconds, the import 3.2 and the
 A wrong guess was that a rank's four whole extents in flight held it back. With twelve, the import gave 1.23 (1.01 to 1.34).
 
 The import's peak was 0.89 GB for the large tensors and 1.40 GB for the small ones. By arithmetic, the worst order could have reached 2.0 GB, so the limits fell from 18 open extents and 12 being stored to 16 and 8.
-The copying also moved off the threads that serve the connections. Neither change has been timed, so [the manual's figures](../docs/reference/performance.md#import-and-export) are the first version's.
+The copying also moved off the threads that serve the connections. Neither change has been timed, so [the manual's figures](earlier-figures.md#import-and-export) are the first version's.
 With one tensor of 2.4 GB, that version peaked at 0.74 GB for a local import, 0.88 GB for an export and 0.93 GB for an import from the bucket.
 
 A real bucket lies behind a link, which `--link-gbit` imitates. That hasn't been timed on a quiet machine.

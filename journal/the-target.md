@@ -23,42 +23,80 @@ In the two slow syncs, the median host still had the version after 1.5 and 1.8 s
 We suspected the keepers, which have every host talk to hundreds of others. They do nearly double the sockets, but the second run with them had no slow sync, so the control proves nothing.
 Lost packets fit, and so does a storm of new connections that feeds on them. Neither is shown. A limit on the number of a host's peers is the next thing to try.
 
+## The question for release 0.7
+
+Those runs had 1,024 extents and 120,000 tensors. With shared connections and a bound on each host's peers, do the counts hold at 30,720 extents and 500,000 tensors, for 50 versions and one fault at a time?
+A twelfth of the hosts on one machine took 110 MB for each reader and up to 360 MB for each stager, so the whole needs over 1 TB of memory and about 1,500 CPU-s for each version. Sixty-four machines of eight cores are the fewest that have both within 3 s.
+
+## The counts in release 0.7
+
+The runs had 64 VMs of 8 cores. From the second on, each voter's VM had five hosts, and the others 19. Extents of 1,472 bytes give each writer 30, as the target's 32 MiB do. No run had a wrong byte or a failed read.
+The rows are single runs on four different sets of VMs, so only large differences mean anything.
+
+| Build | Extents | Sparse syncs, s | The leader's GB and CPU-s in one |
+|---|---|---|---|
+| 3f404b18, with 18 hosts on the leader's VM | 30,720 | 47, 57 | 0.4 to 1.1; 32 to 87 |
+| The same; two runs | 30,720 | 48, 62; 24 | 0.9 to 1.4; 42 to 61 |
+| The same | 1,024 | Median 2.2, worst 7.5 of 40 | 0.01; 5 |
+| [Couriers in turns, and shared manifests](bugs/slow-couriers-send-a-fleet-to-the-leader.md) | 30,720 | 24, and then over 50 | 0.3; 31 |
+| And [repair's cheap plans](bugs/repair-plans-every-copy-after-each-one.md) | 30,720 | Median 6.9, worst 25 of 40 | About 0.2; 14 |
+| And [upkeep by chain](upkeep-by-chain.md) (c8339464) | 30,720 | Median 7.5, worst 25 of 40 | About 0.2; 15 |
+
+**The tensors cost little, and the extents nearly all.** With 1,024 extents, 500,000 tensors sync as fast as 120,000 did in 0.6, on more cores. With 30,720 the first runs broke down while most cores were idle.
+
+My first guess was the leader's neighbours on its VM, and moving them changed nothing. The second was the leader's link, which was real, but mending it left the syncs as slow. A profile of the leader then showed its one task in repair, in a run that had no fault.
+The couriers' fix was never run without the leader's being stuck, and repair's never without the couriers', so I can't say what the first gains in time. It took the leader's bytes down to a fourth. Both faults need thousands of extents and over a hundred stores, which no test on one machine had together.
+Repair's rule changed twice more after the last run, and those changes have run only on one machine.
+
+The stores' cheaper upkeep doesn't show in the median, since that run's syncs were longer from its start, on other VMs. But the syncs stopped growing: versions 28 to 33 took 6.1 to 7.9 s, against 6.3 to 9.6.
+
+| The last run, against the goals | Measured | Goal |
+|---|---|---|
+| The median | 7.5 s, which is 1.8 times the 4.2 s that the cores need for its 2,070 CPU-s | 3 s, or 1.3 times |
+| The worst | 3.3 times the median | 1.5 |
+| With a fault | Up to 3.7 s over the median, and 11 s in the version after | 3 s |
+| A reader host's connections, counted on one VM in three earlier runs | 300 to 1,550 | 150 |
+| A stager's time for each extent that it wants, of about 19,000 | 0.06 ms | 0.02 |
+
+**All five are missed**, and [the slow syncs are open](bugs/large-fleet-has-slow-syncs.md). The commit takes 4.9 s of the median, while each VM makes and syncs about 1,000 files on cores that its stagers fill.
+A sixth of a stager's time is the allocator's. One parcel for a range of extents, and one file for several deltas, are the two changes that would matter. Each needs a new format.
+
 ## The bytes, on paper
 
-**Nothing below has run.** The target has a trillion parameters, trained in bf16 and served in FP8, so a version has 1 TB. Its 128 trainer hosts and 1,024 reader hosts each give us 16 cores and 100 Gbit/s.
-A replica of 16 readers is two hosts with 500 GB each, and one of 64 is eight with 125 GB.
+**Nothing below has run.** The target has a trillion parameters, served in FP8, so a version has 1 TB, and a step up to 20 GB of changes. Its 128 trainer hosts and 1,024 reader hosts each give us 16 cores and 100 Gbit/s.
+A host has eight ranks. So it has an eighth of a replica of 64, half of one of 16, or two of 4. No GPU of today holds a quarter of 1 TB, so the last needs four bits or a smaller model.
 
 | Input | Value | From |
 |---|---|---|
-| A step of 10% in bf16 | 4.5% of 2 TB | Measured in [the real job](the-real-job.md) |
-| The same step in FP8 | 11% of that: 10 GB | [Measured on a model of 135 million](quantising.md), at smaller steps |
-| Writers and readers, for a delta of about 1% | 0.36 and 0.23 CPU-s for each GB of their arrays | The real job |
-| A stager | 8.5 CPU-s for each GB that it receives | The real job, where fewer hosts share the cutting |
-| A host's intake of whole bytes | 5.5 GB/s | [One machine](near-the-roofline.md) |
-| A disk's reading | 2.3 GB/s | [Those VMs](quicker-fills.md) |
-| A GPU's bus | 25 GB/s | Assumed |
+| Writers | 0.54 CPU-s for each GB of their arrays | [The real job](where-the-time-goes.md#the-releases-runs) at 2% |
+| A stager | 12 CPU-s for each GB that it receives | The real job at 10% |
+| Readers' staging | 8 CPU-s for each GB of their changes | [Its profile](early-announcements.md#where-the-processor-time-goes) |
+| Their pause on CPUs | 0.17 CPU-s for each GB of their arrays | The same |
+| Messages and the commit | 2.2 to 7.5 s | The two rows of counts above, whose hosts had under half a core each |
+| A host's intake of whole bytes | 6.9 GB/s | [A probe on one machine](first-version.md#the-rules) |
+| A GPU reads its weights at | 4 TB/s | An H200's memory; reshard's path there has never run |
 
-These are the seconds for the densest step, of 10%. The stages partly overlap, so their sum errs on the slow side. But it assumes that 16 cores are four times as fast as four.
+These are seconds for the densest step. The stages partly overlap, so their sum errs on the slow side. But it assumes that 16 cores are four times as fast as four, and that FP8 costs what bf16 does for each byte.
 
-| Stage | Replicas of 64 | Replicas of 16 |
-|---|---|---|
-| A trainer host copies and compares 7.8 GB; quantising on a GPU is not timed | 0.2 | 0.2 |
-| Messages and the commit: from [the leader at 2,048 hosts](many-hosts.md) to the usual sync above | 0.9 to 3 | 0.9 to 3 |
-| A stager takes 1.25 or 5 GB; its link needs 0.1 or 0.4 | 0.7 | 2.7 |
-| The readers sum and patch their copies in host memory | 1.8 | 7.2 |
-| Each copies its view to its GPU | 0.6 | 2.5 |
-| **At the trainer's site** | **4 to 6** | **13 to 16** |
-| The leader is paused, as in the real job | 2.3 more | 2.3 more |
-| Or the trainer is relaunched, and reads 7.8 GB from its own disk | 3.4 more | 3.4 more |
-| Another site: 1.1 crossings of 10 Gbit/s, and four round trips | 9.4 more | 9.4 more |
+| Stage | Replicas of 64 | Of 16 | Of 4 |
+|---|---|---|---|
+| A host's weights, and its changes, GB | 125; 2.5 | 500; 10 | 2,000; 20 |
+| A trainer host compares 7.8 GB; quantising on a GPU is not timed | 0.3 | 0.3 | 0.3 |
+| Messages and the commit | 2.2 to 7.5 | 2.2 to 7.5 | 2.2 to 7.5 |
+| The stager; its link needs a ninth of this | 1.9 | 7.5 | 15 |
+| The readers stage | 1.3 | 5 | 20 |
+| **Until the pause, at the trainer's site** | **6 to 11** | **15 to 20** | **38 to 43** |
+| The pause on CPUs | 1.3 | 5.3 | 21 |
+| One read of a rank's weights on a GPU | 0.004 | 0.016 | 0.06 |
 
-| Deadline | Replicas of 64 | Replicas of 16 |
-|---|---|---|
-| 10 s at the trainer's site, with one fault | Just met: 9.7 s | Missed: 19 s |
-| 30 s at the other sites | Met: 19 s | Just met: 28 s |
-| A joiner serves in 60 s | Met: 23 s | Missed: 91 s |
-| A trainer is blocked under 0.45 s | Met if quantising takes under 0.25 s | The same |
-| An engine pauses under 0.1 s | Missed: 0.6 s at least | Missed: 2.5 s at least |
+| The target's row | Verdict |
+|---|---|
+| A sparse sync in 5 s, under any one fault | **Missed** for all three, even with no fault, which added up to 4.3 s in the real job. Replicas of 64 may meet it for steps of a few GB. Cores bind, and no link does. |
+| Far sites in 22 s, of which the link needs 16 | About met by replicas of 64, since a change crosses 1.1 times and is cut as it comes. Doubtful for 16, and missed for 4. |
+| Tokens stop for under 0.1 s | **Rests on a GPU that hasn't run.** It is missed on CPUs, and by the copy from host buffers that is the default on GPUs. |
+| A trainer is blocked for under 0.45 s | Rests on a GPU too: it leaves 0.15 s for quantising and the copy to the host. |
+| No room for a second copy | Met by live weights on CPUs, with 7 to 9% more memory at 4 GB. On a GPU it rests on the path that hasn't run. |
+| Whole versions and joiners in less than the link needs | **Missed**: a host takes in 6.9 GB/s at best, and its link carries 12.5. On slow links it is met in one workload of two. |
+| Joiners slow the others by under a third | Met in the real job: 2.8 s beside 16 empty hosts, against 2.9. That was one sync. |
 
-So **at default settings the target is missed,** mostly since a sync still passes over a reader's whole view. [Patching on the device](../docs/guides/pytorch.md#working-on-the-gpu) would remove the two readers' rows, and leave 9.3 s for replicas of 16 with a fault.
-It is built, but has never run on a GPU, and is off by default. Joiners need a quicker intake.
+For release 0.6 the same sum, with 10 GB of changes and a second copy in host memory, gave 4 to 6 s for replicas of 64 and 13 to 16 s for 16. It left out the cost of 30,720 extents, and had a stager at 8.5 CPU-s for each GB.

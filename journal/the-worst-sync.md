@@ -105,7 +105,7 @@ The pause of a rack that has the leader, which was the worst sync of all, comes 
 
 ## The third run
 
-All 300 versions ran once with 544b6e43, the upgrade included. The readers checked 121 GB, and all was right. [The manual](../docs/reference/performance.md#the-worst-sync-of-a-long-run) has each event.
+All 300 versions ran once with 544b6e43, the upgrade included. The readers checked 121 GB, and all was right. [The manual](earlier-figures.md#the-worst-sync-of-a-long-run) has each event.
 Against the first run, the median stayed at 0.64 s, the 99th percentile fell from 5.12 to 2.51, and the worst from 5.97 to 2.73. These five were the worst, and none was traced.
 
 | Version | Event | Commit, s | At home | 40 ms away | 150 ms away |

@@ -46,7 +46,7 @@ The release is 685e5a8. The VM's cores waited for the host's for 50, 51 and 13 s
 | | 71393d6c | 0.346, 0.335, 0.331 | 0.369, 0.342, 0.354 | 30.2, 28.1, 29.2 | 10.9, 13, 11.7 | 0.238, 0.231, 0.228 | 0.409, 0.435, 0.41 |
 
 - **Large ranks** has 31 tensors of 32,768 by 1,068 in bf16, from 4 writers to 2 readers of columns. Its six steps change 2, 2, 2, 10, 10 and 0%.
-- The **shares changed** use [the manual's command](../docs/reference/performance.md#one-machine).
+- The **shares changed** use [the manual's command](earlier-figures.md#one-machine).
 - The two odd workloads were made up for this run, so nothing was tuned to them. Both are `bulk --versions 5` with other tensors and meshes. **Odd and sparse** has 47 tensors of 1,531 by 1,789 in f32, 7 writers and 3 by 5 readers, with 5% changed.
   **Odd and whole** has 3,001 tensors of 97 by 331 in bf16, 19 writers and 5 by 6 readers.
 

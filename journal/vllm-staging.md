@@ -46,7 +46,17 @@ not yet applied, and it would have to be told which readers are this client's. `
 
 ## What it costs
 
-The aim was at most 1.2 times `reshard.torch` on the same tensors. With the [current figures](../docs/guides/stacks.md#speed), it is just met at 1 GB, and missed at 269 MB:
+These are seconds from the trainer's call until one server rank has SmolLM2-135M (269 MB), with 2% changed, and the server's pause in brackets. Each is the median of 9 or 15 turns of `bench/scripts/stacks_sync.py`, on release 0.4.0 and a shared VM with 32 AMD EPYC cores, as with `--trust-disk`.
+Compare only within a row, since the first checkpoint's pause ranged from 0.24 to 0.68.
+
+| Trainer | The adapter | `reshard.torch` alone | A checkpoint in `/dev/shm`, and `reload_weights` |
+|---|---|---|---|
+| vLLM's API, from bf16 | 0.29 (0.07) | 0.21 | 0.88 (0.68) |
+| The same, with a Llama of 1 GB | 0.69 (0.09) | 0.58 | 0.91 (0.27) |
+| TRL, from f32 | 0.26 | 0.18 | 0.52 (0.16) |
+| verl, from f32 on two ranks | 0.30 | 0.18 | Not run |
+
+The aim was at most 1.2 times `reshard.torch` on the same tensors. It is just met at 1 GB, and missed at 269 MB:
 
 | Adapter | Against patching in place | Against a host copy |
 |---|---|---|

@@ -20,6 +20,19 @@ A preset now quantises a linear layer's matrix if it lies in a numbered block, i
 The trace that gives a checkpoint's names already knows the last. A given config still decides about places and sizes, since DeepSeek's own checkpoint has a short last block.
 An engine's config decides alone. A version without a model's config is no checkpoint, and keeps the old rule.
 
+Beside embeddings, heads, routers and an MTP layer's `eh_proj`, a checkpoint leaves these plain. Layers that engines fuse stay plain together.
+
+| Plain | With |
+|---|---|
+| Stacked experts whose inputs aren't their last axis, as those of gpt-oss and Llama 4 | Any `quantize` |
+| Other stacked experts, as those of Qwen3-VL | All but a dict that lists its plain layers, as a checkpoint's `config.json` has |
+| The model's head under any name, tied weights, and weights that loading cuts, joins or permutes | Any |
+| All but the language model, such as a tower for images or sound | A preset, or a config that lists no plain layers |
+| Layers outside the numbered blocks, such as poolers and projectors | A preset |
+| Matrices with a short last block, as DeepSeek's 576 rows, or with fewer rows than a block | `"fp8-block"` |
+| Experts that transformers joins as it loads | `"mxfp8"` |
+| Layers whose name ends in `weight` | Four bits, unless the config lists its plain layers |
+
 ## What the sweep taught us
 
 - **Short last blocks were a common fault,** which one tester had seen once by hand. transformers divides the rows evenly among the scales, so 192 rows become two blocks of 96.

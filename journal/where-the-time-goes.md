@@ -155,3 +155,50 @@ Wheels of 7db9e32e and of 0.6 ran once each, in that order, on the same 96 VMs o
 - **A third fewer bytes moved the median host's first version by only 3 s.** So links aren't the bound on these machines. Stores and stagers each use over 1,500 CPU-s, the tunnels run on the same cores, and the pause reads a spill file back.
 - The stagers' doubled cost was the busy loop. They still take 14% more than 0.6's.
 - Keepers fill beside the first sparse syncs, and took up to 11 GB from the stores in each. That and saving share the cores with the sync.
+
+## The release's runs
+
+### The question for 96 machines
+
+No run at full size has had over 27 versions, so no chain has been compacted there, and the first sparse syncs always shared their cores with the keepers' first fill. What do 72 versions take, with this release's faults, a replaced replica and a relaunch?
+The eighth of the job below can't tell: its tail is the slowest of 12 machines, and its leader has an eighth of the work.
+
+### An eighth of the job, in turn with 0.6
+
+`halvard-real-eighth` ran three times with each release, in turn, on the same 12 VMs. The new build had the fixes to the couriers and the first to repair. A figure is one run's, and no byte was wrong.
+
+| | 0.6 | New |
+|---|---|---|
+| 2%, the median of six, s | 2.69, 2.74, 2.70 | 2.29, 2.50, 2.49 |
+| The worst of those, s | 3.04, 3.11, 3.07 | 3.10, 2.96, **3.45** |
+| The slowest block, s | 1.55, 1.32, 1.19 | 1.13, 1.13, 0.98 |
+| The slowest pause, s | 0.71, 0.72, 0.83 | 0.48, 0.52, 0.57 |
+| 10%, six syncs, s | 4.8 to 6.2 | 4.3 to 6.5 |
+| 30%, s | 9.6, 7.9, 8.8 | 8.8, 8.9, 9.7 |
+| The first version: the median host, s | 46, 38, 42 | 35, 36, 32 |
+| Its last host, s | 50, 69, 68 | 61, 59, 64 |
+
+The median at 2% has gained a tenth. The worst syncs, and the denser steps, have gained nothing that shows. The same host was last in every first version, and the worst link carried 41 to 73 MB/s.
+
+### The whole job
+
+c8339464 ran the 72 versions once. The readers checked 40 TB, with no wrong byte and no failed read. [The manual](../docs/reference/performance.md#the-real-job) has the times.
+The median of each ten versions of 2% stayed between 2.7 and 3.2 s, and the disks held at most 479 GB, against 197 GB after the first version.
+
+Then ten versions ran once with each release, on the same machines:
+
+| | 0.6 | New | Must |
+|---|---|---|---|
+| 2%, five syncs: median and range, s | 4.45 (4.00 to 5.03) | 3.03 (2.87 to 3.70) | 1.9 |
+| 10%, s | 8.6, 7.7 | 7.0, 7.3 | 4.5 |
+| 30%, s | 13.7, 14.4 | 12.1, 10.4 | |
+| The first version: the last host and the median one, s | 114, 65 | 65, 44 | 42 |
+| Stagers' CPU-s for each GB received at 10% | 11.4 | 9.7; 11.8 in the long run, whose keepers were full | 4.5 |
+
+**All the goals are missed.** One reader host was last in every sync of 0.6, with a pause of 1.4 to 2.4 s, so a part of the gain is how much less that one slow machine now matters.
+
+- **The slowest trainer is the bottleneck now, with 2.0 s of 2.9.** The median trainer host is blocked for 1.2 s, on processors without AVX-512.
+- **That trainer is the leader's host.** It was last in all five syncs that were traced, by 0.2 to 0.45 s. It also runs the benchmark's coordinator, and I didn't tell the two apart.
+  The catalog's threads go first there and the compare last, [by design](early-announcements.md#what-was-built). Voters on hosts that don't train are the next thing to try.
+- **I had expected the syncs to speed up once the keepers were full.** They were full after 15 versions, and nothing changed. Saving had taken their place: the stores use 45 CPU-s in some syncs, and 130 to 210 in others.
+- A relaunch that publishes at once took 8.6 s, where an earlier run of another release had 3.7. It came after 45 versions and not 15, so its chains were longer. That wasn't traced.

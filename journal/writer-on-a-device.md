@@ -26,6 +26,8 @@ snapshot, and it adds nothing.
 | Casts | Only f32 to bf16 runs on the device, with NaNs made the host's. Other casts go through host buffers. | All casts: devices keep different bits of an f16 NaN, so replicas could disagree. |
 | No room for the snapshot | Extents beyond half of the free memory are pinned, and go up in runs. The host scatters the changes into them. | Bringing the tray down, which is the old cost. |
 
+A publisher works on the GPU that has most of its bytes, and sets aside an eighth of its shards' size there, at most 256 MiB, and 32 MiB more. Other tensors, and casts other than from f32 to bf16, go through host buffers.
+
 ## Measured
 
 On the simulated device, with 8.7 MB of bf16 and 2% changed:

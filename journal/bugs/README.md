@@ -9,9 +9,9 @@ The [known issues](../../docs/known-issues.md) say what to do about each.
 - [A hold without a claim outlives its close](hold-without-a-claim-outlives-its-close.md)
 - [A killed export left a prefix with neither checkpoint](killed-export-leaves-no-checkpoint-in-the-bucket.md)
 - [Killed exports and jobs left parts, locks and folders](killed-exports-and-jobs-leave-files.md)
+- [Open: a fleet of 1,000 hosts has a slow sync now and then](large-fleet-has-slow-syncs.md)
 - [A late wait takes a whole pass](late-wait-takes-a-pass.md)
 - [A long first load counts as a failure](long-first-load-counts-as-a-failure.md)
-- [vLLM's LoRA wrappers hide parameters from some loaders](lora-wrappers-hide-a-loaders-parameters.md)
 - [A pass outlasts its pace, and one publish waits for the rest](pass-outlasts-its-pace.md)
 - [A publish copies a full holder's chains](publish-copies-a-full-holders-chains.md)
 - [Races on a choked link outlast the publish](races-on-a-choked-link-outlast-the-publish.md)
@@ -21,6 +21,7 @@ The [known issues](../../docs/known-issues.md) say what to do about each.
 - [A second limp among three voters lasts longer](second-limp-of-three-voters-lasts-longer.md)
 - [A very short `stage` can leave a lasting hold](short-stage-poll-holds-for-good.md)
 - [A stager's upgrade strands a dead worker's hold](stagers-upgrade-strands-a-dead-workers-hold.md)
+- [A stand-in keeps a whole run of deltas](stand-in-keeps-a-run-of-deltas.md)
 - [Open: the real job doesn't always sync within 10 s](sync-misses-ten-seconds.md)
 - [Under FSDP, TRL's walk neither merges nor dequantises](trl-under-fsdp-neither-merges-nor-dequantises.md)
 - [Two of three voters once gave no answer after a Slurm job lost its first host](two-of-three-voters-once-gave-no-answer.md)
@@ -60,6 +61,7 @@ Each file says how it ended.
 
 - [A keeper's stale base stalls joiners](a-stale-base-stalls-joiners.md)
 - [A store's record could have any credential revoked](a-stores-record-revokes-any-credential.md)
+- [A test wipes a voter while another is still starting](a-test-wipes-a-voter-while-another-starts.md)
 - [After `abandon` at a launch's first step, no publish worked](abandon-at-first-step-bricks-launch.md)
 - [A delta was acknowledged on a base with a wrong bit](ack-on-damaged-base.md)
 - [A delta was acknowledged on a base that had been deleted](acknowledged-on-a-lost-base.md)
@@ -434,6 +436,7 @@ Each file says how it ended.
 - [A module whose `state_dict()` was the target kept old values](kept-state-dict-gets-old-values.md)
 - [A killed job lost pins after a wait had passed](killed-job-drops-pins-that-a-wait-confirmed.md)
 - [A killed Ray driver deleted a job that had set its own archive](killed-ray-driver-deletes-a-job-that-set-its-own-archive.md)
+- [A killed server leaves its export running](killed-server-leaves-its-export-running.md)
 - [A killed `up` hid the one that still ran](killed-up-hides-the-running-one.md)
 - [A large `up` ran out of file descriptors](large-up-runs-out-of-descriptors.md)
 - [A late `apply` split a replica](late-apply-splits-replica.md)
@@ -469,6 +472,7 @@ Each file says how it ended.
 - [A backup of a running voter passed for the original after a crash](live-backup-restored-after-a-crash.md)
 - [A live Slurm job was taken over](live-job-is-taken-over.md)
 - [A live map keeps what other code wrote, and caches that a loader would drop](live-map-keeps-what-other-code-wrote.md)
+- [A live map misses a cache outside the model](live-map-misses-a-cache-outside-the-model.md)
 - [A live map misses what a loader would decide](live-map-misses-what-a-loader-decides.md)
 - [The Kubernetes example killed a store with many files at every start](liveness-probe-kills-a-starting-store.md)
 - [`load` stayed with a version that couldn't be read](load-stays-with-an-unreadable-version.md)
@@ -478,9 +482,11 @@ Each file says how it ended.
 - [Any local user could drive a replica](local-user-drives-a-vllm-replica.md)
 - [Any local user could read the catalog's newest entries](local-user-reads-the-catalogs-log.md)
 - [A long list of readers was never handed to a new leader](long-list-is-never-handed-in.md)
+- [A long list slows the repair of small extents](long-list-slows-repair-of-small-extents.md)
 - [A long queue silences a rank](long-queue-silences-a-rank.md)
 - [After some 600 failed publishes in a row, a job never published again](long-trail-ends-the-job.md)
 - [A weak credential got `NotFound` where it should get `Denied`](lookup-comes-before-the-role.md)
+- [vLLM's LoRA wrappers hide parameters from some loaders](lora-wrappers-hide-a-loaders-parameters.md)
 - [Five voters lost a commit to two disks that were known to be bad](lost-logs-of-five-elect-a-leader.md)
 - [The recipe for a lost node never ended if the host had just had a new disk](lost-node-recipe-loops-on-two-ids.md)
 - [A pin that ends in `Lost` cancels a publish's pin](lost-pin-cancels-a-publishs-pin.md)
@@ -521,10 +527,12 @@ Each file says how it ended.
 - [Naming three racks stopped the rolling restart](naming-three-racks-hangs-the-restart.md)
 - [Naming two racks stopped the rolling restart](naming-two-racks-hangs-the-restart.md)
 - [A waiting reader with no network never returned to its restarted node](netless-reader-hangs-after-node-restart.md)
+- [A new base of an old version made a mixed pair](new-base-makes-a-mixed-pair.md)
 - [A new disk that showed one of its folders was refused](new-disk-is-refused.md)
 - [New files waited for a whole pass of the scrub](new-files-wait-for-the-whole-scrub-pass.md)
 - [A new layout passes a new infinity, or refuses a mask](new-layout-misjudges-infinities.md)
 - [A new Publisher forgot that an adapter's base had changed](new-publisher-forgets-that-the-base-changed.md)
+- [A new HTTP process of SGLang waited for a warm-up that couldn't end](new-sglang-process-waits-for-a-warm-up-that-cannot-end.md)
 - [A job resumed while the one before it was still archiving](next-job-starts-within-its-predecessors-grace.md)
 - [One pause of its node hung a reader that had no network](node-pause-hangs-socket-only-fetch.md)
 - [The catalog stayed down once pods had swapped addresses](node-stays-out-after-its-old-ip-is-reused.md)
@@ -671,6 +679,7 @@ Each file says how it ended.
 - [Repair ignores the archive after a revert](repair-ignores-the-archive-after-a-revert.md)
 - [Repair insisted on a store that couldn't reach the source](repair-insists-on-unreachable-target.md)
 - [Repair put a coded copy beside a plain one](repair-makes-a-mixed-pair.md)
+- [Repair plans every waiting copy after each one](repair-plans-every-copy-after-each-one.md)
 - [A repeated move never returns beside a slow disk](repeated-move-never-returns-beside-a-slow-disk.md)
 - [Ranks whose steps begin again were levelled an epoch apart](repeating-steps-mix-after-a-failure.md)
 - [A replaced launch opened again after an upgrade's finish](replaced-launch-reopens-after-finish.md)
@@ -679,6 +688,7 @@ Each file says how it ended.
 - [Ranks that shared their weights added each step twice](replica-shares-memory.md)
 - [Replicas in containers were listed as one](replicas-merge-by-default-name.md)
 - [The export of a LoRA with replicated layers didn't load](replicated-layers-pass-for-a-changed-base.md)
+- [A request that needed a version was answered by weights that were none](request-that-needs-a-version-gets-none.md)
 - [A requeued job failed once the series of its id was deleted](requeued-job-fails-once-its-ids-series-is-deleted.md)
 - [A requeued job went back to its id after a rollback](requeued-job-goes-back-to-its-id-after-a-restore.md)
 - [A requeued job goes back to its id](requeued-job-goes-back-to-its-id.md)
@@ -750,6 +760,7 @@ Each file says how it ended.
 - [A rollback crosses the link once for each layout](rollback-crosses-the-link-once-for-each-layout.md)
 - [A rollback lost a later job's pin that had moved on](rollback-loses-a-later-jobs-pin-that-moved-on.md)
 - [A return to a checkpoint that one rank didn't show made it skip a whole epoch](rollback-then-failure-mixes-epochs.md)
+- [An infinity that was rolled back counts as old](rolled-back-infinity-counts-as-old.md)
 - [A rolling restart leaves dead readers listed](rolling-restart-leaves-dead-readers.md)
 - [A rolling restart piled all chains onto a few stores](rolling-restart-piles-chains.md)
 - [The test of rolling restarts blamed the cluster for the load's own removal](rolling-test-blames-its-own-removal.md)
@@ -762,6 +773,7 @@ Each file says how it ended.
 - [A saved step that was retried after an epoch's turn raised `Conflict`](saved-step-conflicts-after-an-epoch.md)
 - [A version that has just been saved is not found](saved-version-is-not-found.md)
 - [A saved version keeps one copy beside versions that wait for a bucket](saved-version-keeps-one-copy-beside-due-versions.md)
+- [Kubernetes's scheduler left a test's pod unplaced](scheduler-strands-a-tests-pod.md)
 - [A second follower took a restarted engine](second-follower-takes-a-restarted-engine.md)
 - [The second feature level lengthened every heartbeat](second-level-lengthens-every-heartbeat.md)
 - [Two copies of a retired folder both passed for the original](second-moved-copy-reuses-a-number.md)
@@ -777,6 +789,7 @@ Each file says how it ended.
 - [A load ended a user's pause of SGLang](sglang-load-ends-a-users-pause.md)
 - [SGLang on Blackwell took no version in FP8 blocks](sglang-on-blackwell-refuses-fp8-blocks.md)
 - [SGLang's OpenAI routes named only the first choice's version](sglang-openai-answer-names-only-its-first-choices-version.md)
+- [SGLang refuses every version in `fp8-channel`](sglang-refuses-fp8-rows.md)
 - [SGLang stayed paused after an HTTP process died in a load](sglang-stays-paused-after-a-tokenizer-worker-dies.md)
 - [Streamed chunks and partial rollouts named the wrong version](sglang-stream-chunks-name-the-wrong-version.md)
 - [SGLang stopped following under structured requests](sglang-with-structured-requests-stops-following.md)
@@ -799,6 +812,7 @@ Each file says how it ended.
 - [A silent lease does not yield to saving](silent-lease-does-not-yield-to-saving.md)
 - [The slower of two adapters' exports won](slow-adapter-export-overwrites-a-later-one.md)
 - [Short polls never got a version while a hold took over half a second](slow-catalog-starves-short-polls.md)
+- [Slow couriers send a whole fleet to the leader](slow-couriers-send-a-fleet-to-the-leader.md)
 - [A slow disk blocks a relaunched trainer](slow-disk-blocks-a-relaunched-trainer.md)
 - [A slow disk stalls commits once 16 versions are unsaved](slow-disk-stalls-sparse-commits-once-the-trail-is-full.md)
 - [`status` called a version on very slow disks unreadable](slow-disks-are-called-unreadable.md)
@@ -923,6 +937,7 @@ Each file says how it ended.
 - [Two cut-off keepers stall their site's healthy hosts](two-cut-off-keepers-stall-their-sites-healthy-hosts.md)
 - [Two cut-off keepers still stall hosts that read the same region](two-cut-off-keepers-still-stall-their-neighbours.md)
 - [The roots of all ext4 disks had one folder id](two-disks-roots-have-one-folder-id.md)
+- [Two of a server's HTTP processes mixed the steps of their updates](two-http-processes-mix-their-updates.md)
 - [Two launches with one run name committed half of each](two-launches-commit-a-mix.md)
 - [Two processes that patched the same GPU memory spoiled it](two-processes-patch-one-device.md)
 - [Going back to a checkpoint twice ended all publishing](two-rollbacks-end-the-job.md)

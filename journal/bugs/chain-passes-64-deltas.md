@@ -2,7 +2,7 @@
 
 **Found by** an independent tester of the latest changes (a model).
 
-**How it showed.** Under load, while a store's writes of new bases failed with `ENOSPC` and those of deltas didn't, a chain had 123 deltas, where [the limit](../../docs/reference/limits.md#the-cluster) is 64. No read was wrong.
+**How it showed.** Under load, while a store's writes of new bases failed with `ENOSPC` and those of deltas didn't, a chain had 123 deltas, where the limit is 64. No read was wrong.
 
 **Cause.** A writer's delta is refused at the limit, and the chain moves to another store. Repair, drains and levelling prefer a store that has most of a chain, so they brought it back.
 They start from a newer base only if one lies among the missing states. Otherwise they added the missing deltas and left the folding for later, where it failed again.

@@ -23,4 +23,4 @@ In a new layout it reads the version that is newest at the publish. After any fa
 
 ## Cost
 
-A snapshot that is already filled isn't filled again after a revert. So an infinity that it holds counts as old, although the newest version may no longer have it.
+This left out [a snapshot that is already filled](rolled-back-infinity-counts-as-old.md).

@@ -42,6 +42,6 @@ A short list of the engines' own attributes is passed over, such as the running 
 
 A GPU's pause copies all of its buffers again, as in 0.6, though with no loader. On CPUs an unchanged tensor that is patched in place still costs nothing.
 
-## What remains
+## What remained
 
-A cache that the model can't reach, as in a global variable, is not seen.
+A cache that the model can't reach, as in a global variable, has [its own fix](live-map-misses-a-cache-outside-the-model.md).

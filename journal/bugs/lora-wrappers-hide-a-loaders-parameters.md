@@ -14,8 +14,8 @@ A wrapper puts `base_layer` into its parameters' names. vLLM's common loader goe
 
 ## Fix
 
-It is open. A load could take the wrappers out while the model's loader runs.
+The wrappers are taken out while the model's loader runs, so it finds the model as a cold start does. A mixture with adapters hasn't run.
 
 ## Test
 
-None.
+The case "slots under other names" in `python/tests/stacks/test_vllm_live.py`.

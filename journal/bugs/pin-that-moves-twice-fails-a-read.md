@@ -17,6 +17,8 @@ So if the pin came back to that version, the read was stuck again, and the pin m
 
 That failure has the code `version_left`, and is never a dead end: the selector is known to mean something else.
 
+A tester found that Python's `fetch` and `Subscriber` still raised, if the read was stuck after staging, on what overwritten arrays lacked. They handed the error back to Rust as its message alone. Its code now goes with it.
+
 ## Test
 
-`only_a_version_that_the_selector_still_means_is_a_dead_end`.
+`only_a_version_that_the_selector_still_means_is_a_dead_end`, and `test_a_fetch_moves_on_each_time_that_its_pin_leaves_what_its_arrays_lack`.

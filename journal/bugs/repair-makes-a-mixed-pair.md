@@ -24,7 +24,7 @@ A file that gains parity stays plain. For a new extent, only the bytes decide.
 | Having the scrub code every old file | It rewrites every disk after an upgrade, and all pairs are mixed meanwhile. |
 | Having the leader turn coding off while any store lacks AVX2 | Stores would hear of that at different times, and write mixed pairs in between. |
 
-A mixed pair remains possible where a store makes a whole file without copying one, as when it compacts after the upgrade what the other had compacted before. The [guarantees](../../docs/guarantees.md#1-an-acknowledged-version-is-safe) say so.
+That left a store which [makes a whole file without copying one](new-base-makes-a-mixed-pair.md).
 
 ## Test
 

@@ -17,8 +17,14 @@ If the release of such a hold was lost in the election, the next process had ano
 
 ## Fix
 
-The token goes last, once the node's socket has closed.
+The first fix deleted the token last, once the node's socket had closed. But readers keep connections open, and those still gave holds until the process ended.
+A tester's readers asked for a hold just as their node stopped, mostly while the leader stopped too. That stranded 12 leases in 220 stops, each on a node whose token was gone.
 
-## Test
+The token also went as soon as the leader had answered a renewal with no hold, though the leader keeps a hold that is left out for another 20 s.
 
-`test_a_stopping_node_keeps_its_token_for_as_long_as_it_takes_holds` checks that order. The drill's failure itself wasn't reproduced.
+The token now goes only if the catalog has confirmed the release of every hold that the node took, and the node takes none afterwards. The same readers then stranded none in 590 stops.
+
+## Tests
+
+`a_node_gives_up_its_token_only_after_its_last_release_and_then_takes_no_hold`, and `test_a_stopping_node_keeps_its_token_for_as_long_as_it_takes_holds` for the order.
+The stops were run by hand, since a stranded hold shows only after 30 s. The drill's own failure wasn't reproduced.

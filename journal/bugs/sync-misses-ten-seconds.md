@@ -55,7 +55,7 @@ None, since nothing was changed.
 
 ## Measured at default settings
 
-Release 0.4.0 has since run [on 12 machines](../../docs/reference/performance.md#at-default-settings) with the real job's bytes on each, links of 276 MB/s and 2% changed. The reading back
+Release 0.4.0 has since run [on 12 machines](../../docs/reference/performance.md#the-real-job) with the real job's bytes on each, links of 276 MB/s and 2% changed. The reading back
 took an undisturbed sync from 1.5 s to 4.0. The run also showed a fourth cause: a killed store (13.7 s), a paused leader (18.3 s) and a relaunched trainer (20.2 s) each
 make readers wait while stores copy or receive their whole share. In each case all but 0.4 s came before the commit.
 

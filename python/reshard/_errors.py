@@ -10,6 +10,24 @@ class Error(Exception):
 
     Attributes:
         code: A stable name for the cause, or else for the class. Match this, and never the text.
+
+    Most errors have their class's code, such as "not_found". These causes have their own, and later releases
+    may add more:
+
+        invalid_shards: This rank's shards were refused before it joined its group.
+        tensors_changed: A `Publisher`'s tensors, or an adapter's config, have changed on some rank.
+        diverged: Some rank of a `Publisher` has a NaN, or a weight that has become infinite.
+        launch_replaced: This trainer doesn't have the model's claim.
+        forgotten_request: The catalog can't tell whether it made this change.
+        not_archived: The archive has skipped the version, or the version was never due.
+        version_left: No store gives the staged version, and its pin or the latest has moved on. Stage again.
+        version_lost: The version was lost between its commit and its saving.
+        over_quota: The version would take its models over their quota.
+        io_error: The system reported an I/O error.
+        node_waiting: A node waits for its disk, an operator or other nodes.
+        older_catalog: The catalog is older than one that this process has seen.
+        no_common_protocol, unknown_message, unsupported_feature_level: The releases are too far apart.
+        malformed_message: A message or a record is damaged.
     """
 
     code: str = "error"

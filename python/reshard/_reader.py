@@ -88,7 +88,9 @@ class Reader(Closing):
         A call that times out or is cancelled leaves its work running, and the next one with the same
         arguments continues it. With `after`, that call returns the finished work even if a newer version has
         come since, unless this store has been told of it. With a number it returns the finished work too.
-        Both drop a version that has been removed. Any other call asks the catalog again.
+        Both drop a version that has been removed. Any other call asks the catalog again, so its timeout
+        must allow for the answer. Work that no call continues is dropped after 30 s, or later for a caller
+        that polls less often. `timeout` bounds waiting, and not checking and writing the arrays.
 
         A failure leaves the arrays half written only in the rare cases that docs/guarantees.md lists, and
         `Reader.version` is then None.
@@ -101,7 +103,7 @@ class Reader(Closing):
                     staged._native.give_way(True)
                     return staged.apply(None if timeout is None else deadline.left())
                 except NotFound as error:
-                    if not staged._native.moves_on(str(error)):
+                    if not staged._native.moves_on(str(error), error.code):
                         raise
                 except BaseException as error:
                     if not isinstance(error, Exception) and self.version != staged.version:
@@ -115,6 +117,9 @@ class Reader(Closing):
         If it fails, they may have part of the version, and the next call begins anew. It reads from the
         stores and not through the host's node. A reader that has had a version, has assumed one, or keeps a
         mirror does what `fetch` does. So does one that casts or has overlapping boxes in shared memory.
+
+        It needs about 200 MB, whatever the model's size. Hosts don't pass its bytes on to each other, so many
+        replicas that start together are faster with `fetch`.
         """
         if not self._native.is_cold():
             return self.fetch(version, timeout=timeout)
@@ -136,7 +141,8 @@ class Reader(Closing):
         It takes the arguments of `fetch`. With `wait=False` it returns at once and stages in the background.
 
         The version stays held until it is closed, as by `Store.hold`. A caller that can stage again gives
-        `lease=True`, so that it yields after 30 s to a publish that needs its room.
+        `lease=True`, so that it yields after 30 s to a publish that needs its room. Without `lease`, a call
+        that finds its version ready waits for the hold up to 1 s past `timeout`, or 8 s after failures.
         """
         which, limit = self._select(version, after, changed_from, timeout)
         lease = flag("lease", lease)

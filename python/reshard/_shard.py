@@ -15,6 +15,11 @@ from ._errors import InvalidArgument
 class Shard:
     """An array, and the box of a tensor that it covers.
 
+    The dtypes are f64, f32, f16, bf16, integers of 8 to 64 bits, bool, c64, f8_e4m3, f8_e5m2, their fnuz
+    forms, f8_e8m0 and f4_x2. The last packs two floats in a byte, so its shapes count bytes, and in NumPy it
+    is the record `[("float4_e2m1fn_x2", "u1")]`. Casts go between f32, bf16 and f16, and give torch's bits,
+    except in a NaN's payload. A reader's arrays may interleave, but not overlap.
+
     Attributes:
         name: The tensor's name.
         array: A NumPy array or a torch tensor in host memory, with any strides.

@@ -101,6 +101,8 @@ class Store(ClosingAfterCommits):
     """A handle on a cluster, from `connect`.
 
     A pin's name works wherever a version's number does, and so does a training step, as in "step:60".
+    A step that several versions have raises a `Conflict` that lists them. A `timeout` is in seconds: None
+    means the default, and `math.inf` no limit.
     """
 
     def __init__(self, native: _native.Store, options: Mapping[str, Any]) -> None:
@@ -131,6 +133,9 @@ class Store(ClosingAfterCommits):
         writers and saves carry the claim, and are refused once another trainer has taken the model. Call it
         in rank 0, or in all ranks if all of them save. No rank may load before every rank's call has
         returned. Call it again only to start over with a load, or after it has raised.
+
+        Of two calls that overlap, either may count as the later. Readers, imports, reverts and
+        `reshard fence` leave the claim as it is, and a forced majority ends every claim.
         """
         self._claims.note_claim(model, self._native.claim(_model(model), seconds(timeout, TRANSFER_TIMEOUT)))
 
@@ -147,6 +152,9 @@ class Store(ClosingAfterCommits):
         timeout: float | None = None,
     ) -> Writer:
         """Open one rank of a writer group, and return once all ranks have.
+
+        It first waits for this store's last commit to the model, unless that publish has failed. The writer
+        then reads the newest version in the background, and a `publish` that comes sooner waits for that.
 
         Args:
             model: The model's name.
@@ -202,10 +210,14 @@ class Store(ClosingAfterCommits):
         """Open a reader. The model needn't exist yet: the shards are checked against each version.
 
         With `mirror`, it keeps a private copy of its boxes, and so gets only deltas even if the arrays are
-        freed or overwritten between reads. `name` is what `readers` lists it as, by default "HOSTNAME:PID".
+        freed or overwritten between reads. It also keeps one if it casts, has overlapping boxes, calls
+        `Staged.copy`, or finds its arrays overwritten twice within 8 versions. `name` is what `readers` lists
+        it as, by default "HOSTNAME:PID".
 
         `assume` is a version or a pin that the arrays probably hold now. This call compares their hashes with
-        the stores', and the first read then pulls only what differs. A wrong guess logs a warning.
+        the stores', and the first read then pulls only what differs. A wrong guess logs a warning. The first
+        read is whole if that version or the deltas since are gone, if the reader casts or has overlapping
+        boxes, or if what differs is over half of the view, or over both a sixteenth of it and 64 MiB.
         """
         arrays, mirror, assume = examine(shards, writable=True), flag("mirror", mirror), assumed(assume)
         deadline = Deadline(timeout, TRANSFER_TIMEOUT)
@@ -279,7 +291,8 @@ class Store(ClosingAfterCommits):
     ) -> list[str]:
         """Wait until readers hold exactly this version, and return the names of those that confirmed it.
 
-        Give `count` or `names`. A `Timeout` has the names of those that did confirm, as `confirmed`.
+        Give `count` or `names`. A `Timeout` has the names of those that did confirm, as `confirmed`. A reader
+        counts only if it answers during the call.
 
         Args:
             model: The model's name.
@@ -414,6 +427,7 @@ class Store(ClosingAfterCommits):
         """Name a version once it is saved, and keep it until `unpin`.
 
         A name that is on another version is a `Conflict`. With `move`, it changes versions in one step.
+        After a `Timeout` the pin is still set once the version is saved.
         """
         which = named("version", version)
         name, limit = text("a pin's name", name), seconds(timeout, TRANSFER_TIMEOUT)
@@ -456,6 +470,9 @@ class Store(ClosingAfterCommits):
         timeout: float | None = None,
     ) -> Settings:
         """Change the settings that are given, and return all of them.
+
+        `retain` is how many versions are kept, 4 by default, and all from the newest saved one on.
+        `durability` says whether commits wait for the disks, and `copies` is 2 or 3.
 
         With `archive="s3://bucket/prefix"`, the stores upload the model's pinned versions there, and one in
         `archive_every` of the others. `archive=False` ends that. Both need the admin's credential.

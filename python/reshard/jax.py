@@ -138,7 +138,8 @@ class Subscriber(Closing):
     ) -> tuple[int, Any]:
         """Return a version's number and a new tree. It takes the arguments of `Reader.fetch`.
 
-        The processes that read one model get the same version, or else all processes raise.
+        The processes that read one model get the same version, or else all processes raise. One that has
+        finished its part needs process 0 to learn the outcome, and waits for that even past `timeout`.
         """
         found: list[Staged] = []
         arrays: list[jax.Array] = []

@@ -16,6 +16,8 @@ from typing import Any, NamedTuple, Protocol
 
 from ._engines import access, first_tokens, least_step, progress
 from ._engines.asgi import App, Receive, Scope, Send, body_of, fields_of, reply, route_of
+from ._engines.exclusion import exclusively
+from ._engines.least_step import NEEDS_VERSION
 from ._engines.readiness import Loaded, Note, Readiness, is_hung
 from ._engines.shared import SharedQuestion
 from ._engines.starting import OWN_CALL, STARTS_EMPTY
@@ -37,8 +39,6 @@ __all__ = [
 #: How long a question waits for an engine that is in a step or a load. Kubernetes gives a probe one second,
 #: and a follower waits ten for a call that may put two.
 HEALTH_WAITS_S, STATUS_WAITS_S = 0.5, 2.0
-#: A request with this header gets 503 while the engine's weights are no version's.
-NEEDS_VERSION = "x-reshard-needs-version"
 
 
 class Update(NamedTuple):
@@ -85,7 +85,8 @@ class Engine(Protocol):
         """With no step in between: load the version, label it, and hide the old caches from new requests.
 
         Return how many tokens of running requests are computed again.
-        This process has staged it last. If the server has others, check that they have staged nothing since.
+        This process has staged it last. If the server has others, check that they have staged nothing since,
+        and keep their calls from coming between the steps of this one.
         """
 
     async def loaded(self) -> Loaded | None:
@@ -128,6 +129,7 @@ class Followed(ABC):
         self._is_empty = STARTS_EMPTY in os.environ
         self._staged: Update | None = None
         self._updating = asyncio.Lock()
+        self._engine_id: str | None = None
         self._renaming = SharedQuestion[None]()
 
     @abstractmethod
@@ -136,6 +138,10 @@ class Followed(ABC):
 
     async def rename(self, scope: Scope, name: str | None) -> None:  # noqa: B027
         """List the replica under its follower's name. By default that waits for the next `Update`."""
+
+    async def _identify(self, scope: Scope) -> str | None:
+        """A name that all processes of this server get, and no other's. Only one then updates at a time."""
+        return None
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         # Of two such middlewares, the outer one decides.
@@ -174,8 +180,8 @@ class Followed(ABC):
         start_by_ms = fields.pop("start_by_ms", None)
         update = _update(**fields, progress=progress.path_for(scope))
         if route == "/reshard/stage":
-            return self._stage(engine, update)
-        return self._apply(engine, update, start_by_ms)
+            return self._stage(engine, scope, update)
+        return self._apply(engine, scope, update, start_by_ms)
 
     async def _status(
         self, engine: Engine, scope: Scope, note: Note, judged: bool, is_second: bool
@@ -200,14 +206,16 @@ class Followed(ABC):
         }
 
     @contextlib.asynccontextmanager
-    async def _alone(self, update: Update) -> AsyncIterator[None]:
+    async def _alone(self, scope: Scope, update: Update) -> AsyncIterator[None]:
         assert update.progress is not None
         async with self._updating:
-            with progress.watching(update.progress):
+            self._engine_id = self._engine_id or await self._identify(scope)
+            turn = exclusively(self._engine_id) if self._engine_id else contextlib.nullcontext()
+            with turn, progress.watching(update.progress):
                 yield
 
-    async def _stage(self, engine: Engine, update: Update) -> dict[str, Any]:
-        async with self._alone(update):
+    async def _stage(self, engine: Engine, scope: Scope, update: Update) -> dict[str, Any]:
+        async with self._alone(scope, update):
             return {"received_bytes": await self._bring(engine, update)}
 
     async def _bring(self, engine: Engine, update: Update) -> int:
@@ -216,8 +224,10 @@ class Followed(ABC):
         self._staged = update
         return received_bytes
 
-    async def _apply(self, engine: Engine, update: Update, start_by_ms: int | None) -> dict[str, Any]:
-        async with self._alone(update):
+    async def _apply(
+        self, engine: Engine, scope: Scope, update: Update, start_by_ms: int | None
+    ) -> dict[str, Any]:
+        async with self._alone(scope, update):
             if start_by_ms is not None and _ms(time.monotonic()) > start_by_ms:
                 raise Timeout("the call to load it came after the replica's turn")
             # The engine may have restarted since the follower staged, or have had another follower's call.
@@ -227,7 +237,7 @@ class Followed(ABC):
             try:
                 recomputed = await engine.apply(update)
             finally:
-                self._readiness.is_loading = False
+                self._staged, self._readiness.is_loading = None, False
             self._readiness.note_load(Loaded(update.model, update.version, update.fingerprint))
             if recomputed and not self._sees_tokens:
                 first_tokens.note(str(update.version))

@@ -10,8 +10,11 @@ INDEX = ROOT / "journal/README.md"
 PAGES = [
     ROOT / "README.md",
     ROOT / "CHANGELOG.md",
-    ROOT / "bench/README.md",
+    ROOT / "crates/FORMATS.md",
+    ROOT / "testing/README.md",
     INDEX,
+    *sorted((ROOT / "bench").glob("*.md")),
+    *sorted((ROOT / "deploy").rglob("*.md")),
     *sorted((ROOT / "docs").rglob("*.md")),
 ]
 

@@ -1,10 +1,14 @@
 """`--load-format reshard` refuses bad settings before the engine starts. Real engines run in `stacks`."""
 
+import contextlib
 import os
+import sys
 from pathlib import Path
 
 import numpy as np
+import psutil
 import pytest
+from test_following import until
 
 from reshard import Shard
 from reshard._engines import starting
@@ -49,3 +53,28 @@ def test_a_version_without_a_tokenizer_is_refused_if_the_server_needs_one(store,
     with pytest.raises(SystemExit, match="without a tokenizer"):
         start_with("config.json", "modeling.py")
     assert Path(start_with("config.json", "tekken.json"), "tekken.json").exists()
+
+
+def test_a_server_that_is_killed_as_it_waits_for_a_version_leaves_no_process(cluster, model):
+    def exports() -> list[psutil.Process]:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return [it for it in server.children() if it.cmdline()[3:5] == ["reshard", "export"]]
+        return []
+
+    def has_ended() -> bool:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return export.status() == psutil.STATUS_ZOMBIE
+        return True
+
+    code = f"from reshard._engines.starting import start; start({model!r}, None, None, 8000, follows=False)"
+    with psutil.Popen([sys.executable, "-c", code], env=os.environ) as server:
+        try:
+            until(exports)
+            (export,) = exports()
+        finally:
+            server.kill()
+    try:
+        until(has_ended)
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            export.kill()

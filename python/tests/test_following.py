@@ -134,6 +134,20 @@ def test_an_engine_that_restarts_between_staging_and_loading_stages_again(store,
     assert (new.weights == 7).all()
 
 
+def test_no_process_of_a_server_begins_an_update_while_another_has_one_open(store, model, replica):
+    first, second = replica(), replica()
+    second.id = first.id
+    first.may_apply.clear()
+    publish(store, model, 7)
+    with store.follow(model, first.url):
+        until(lambda: first.is_paused)
+    follower = store.follow(model, second.url)
+    until(lambda: second.asked or "busy with an earlier update" in (follower.status().error or ""))
+    assert second.asked == []
+    first.may_apply.set()
+    assert follower.wait() == 1 and first.applied == second.applied == [1]
+
+
 def test_a_pin_is_followed_in_both_directions(store, model, replica):
     follower = store.follow(model, (server := replica()).url, pin="live")
     for value in (1, 2, 3):

@@ -107,6 +107,17 @@ def test_a_rollback_after_the_request_was_let_in_costs_it_the_answer(tokens):
     assert outcome(request(generating(*tokens), 10, gate=gate)) == (200, "done")
 
 
+@pytest.mark.parametrize("stray", [Weights("unknown"), weights_of("7")])
+def test_a_request_that_needs_a_version_gets_no_token_of_weights_that_are_none(stray):
+    """It was let in while the server knew of a version, as just before the engine's own reload."""
+    needs = {"headers": [(least_step.NEEDS_VERSION.encode(), b"1")]}
+    assert outcome(request(generating(NEW, Weights("4")), **needs)) == (200, "done")
+    status, body = outcome(request(generating(NEW, stray, NEWER), **needs))
+    assert status == 503 and "needs a version" in body
+    status, body = outcome(request(generating(NEW, stray, is_stream=True), **needs))
+    assert status == 200 and body.count("token") == 1 and "needs a version" in body
+
+
 def test_a_stream_that_names_its_events_names_the_error_too():
     async def app(scope, receive, send):
         await send({"type": "http.response.start", "status": 200, "headers": EVENTS})

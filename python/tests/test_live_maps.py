@@ -1,19 +1,28 @@
 """A map that is learned from a loader must write what that loader would, or not be trusted."""
 
+import gc
 import logging
 import random
+import sys
 import threading
-from types import SimpleNamespace
+import weakref
+from types import ModuleType, SimpleNamespace
 
 import pytest
 import torch
 
 from reshard import Shard
 from reshard._engines import live
+from reshard._engines.live.code import KNOWN
 from reshard._engines.live.reachable import reachable
 
 BF16 = torch.bfloat16
 both_ways = pytest.mark.parametrize("in_place", [True, False], ids=["in place", "from buffers"])
+
+
+@pytest.fixture(autouse=True)
+def as_an_engines_own_code(monkeypatch):
+    monkeypatch.setattr("reshard._engines.live.code.KNOWN", {*KNOWN, __name__})
 
 
 class Engine(torch.nn.Module):
@@ -37,12 +46,14 @@ class Engine(torch.nn.Module):
             name: SimpleNamespace(name=name, shape=it, dtype=dtype, alias_of=None)
             for name, it in self.shapes.items()
         }
-        self.load(first)
+        with (code := live.LoadCode()).noted():
+            self.load(first)
         made = live.learn(
             self,
             SimpleNamespace(tensors=tensors),
             [Shard(name, it.clone(), [0] * it.ndim) for name, it in first.items()],
             lambda tensor: self.loader(self, tensor),
+            code,
             lambda: self.load(first),
             logging.getLogger("reshard"),
             of_all_ranks=lambda it: [it],
@@ -214,8 +225,8 @@ def with_defaults(it, tensor):
 @pytest.mark.parametrize("loader", [*LOADERS, with_defaults])
 def test_all_that_no_sum_covers_is_written_in_each_update(loader, in_place):
     made = (engine := Engine(loader, a=(32, 32), b=(32, 32))).learn(in_place)
-    for it in reachable(engine):
-        it.tensor.fill_(7)
+    for it in [it.tensor.data for it in reachable(engine)]:
+        it.fill_(7)
     patch(made, version := engine.version(0), ["a", "b"] if in_place else [])
     assert made.why_void() is None
     made.write()
@@ -304,6 +315,7 @@ CACHING = {
         lambda it: setattr(it, "own", {"a": it.w * 2}),
         lambda it: it.own and it.own.clear(),
     ),
+    "a table that is replaced": ({}, lambda it: it.own.update(a=it.w * 2), lambda it: setattr(it, "own", {})),
 }
 
 
@@ -339,6 +351,59 @@ def test_a_loader_that_counts_its_loads_gets_no_map(caplog):
         it.generation = getattr(it, "generation", 0) + 1
 
     assert Engine(loader, a=(32, 32), b=(32, 32)).learn(True) is None and "'generation'" in caplog.text
+
+
+PLUGIN = """
+CACHE = {}
+
+def drop(*_):
+    CACHE.clear()
+
+class Cycle:
+    __del__ = drop
+
+    def __init__(self):
+        self.own = self
+"""
+
+
+@pytest.mark.parametrize("name", ["plugin", "__main__", "sglang.srt.models.deepseek_ocr"])
+@pytest.mark.parametrize("caller", ["the loader", "a log", "the collector"])
+def test_a_load_that_runs_other_code_than_the_engines_gets_no_map(name, caller, monkeypatch, caplog):
+    monkeypatch.setitem(sys.modules, name, plugin := ModuleType(name))
+    exec(PLUGIN, vars(plugin))
+    (log := logging.Logger("own")).addFilter(plugin.drop)
+    cycles = [plugin.Cycle()]
+    calls = {"the loader": plugin.drop, "a log": lambda: log.error("loaded")}
+
+    def loader(it, tensor):
+        fused(it, tensor)
+        cycles.clear()
+        calls.get(caller, gc.collect)()
+
+    made = Engine(loader, a=(32, 32), b=(32, 32)).learn(True)
+    assert (made is None) == (f"runs the code of '{name}'" in caplog.text) == (caller == "the loader")
+
+
+@pytest.mark.parametrize("table", [dict, weakref.WeakKeyDictionary])
+def test_a_cache_under_a_weight_that_each_load_replaces_ends_the_map(table, caplog):
+    made, cache = (engine := Engine(fused, a=(32, 32), b=(32, 32))).learn(True), table()
+    assert made.why_void() is None
+    cache[engine.w] = engine.w * 2
+    assert "refer to 'w'" in made.why_void()
+    assert engine.learn(True) is None and "whatever refers to w" in caplog.text
+
+
+OUTSIDE = {}
+
+
+def test_a_load_that_keeps_a_result_out_of_the_models_reach_gets_no_map(caplog):
+    def loader(it, tensor):
+        fused(it, tensor)
+        OUTSIDE["twice"] = it.w * 2
+
+    assert Engine(loader, a=(32, 32), b=(32, 32)).learn(True) is None
+    assert "made of 'a', 'b' out of reach" in caplog.text
 
 
 @both_ways

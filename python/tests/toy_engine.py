@@ -7,6 +7,7 @@ import http.server
 import json
 import logging
 import threading
+import uuid
 
 import numpy as np
 
@@ -84,6 +85,7 @@ class ToyServer(ToyEngine, serving.Followed):
     def __init__(self, store: reshard.Store, optional: bool = False, address=("127.0.0.1", 0)) -> None:
         ToyEngine.__init__(self, store)
         serving.Followed.__init__(self, _own_routes, optional)
+        self.id = uuid.uuid4().hex
         self.root_path, self._loop, outer = "", asyncio.new_event_loop(), self
 
         class Handler(http.server.BaseHTTPRequestHandler):
@@ -103,6 +105,9 @@ class ToyServer(ToyEngine, serving.Followed):
 
     def engine(self, scope):
         return self
+
+    async def _identify(self, scope):
+        return self.id
 
     def unready(self) -> str | None:
         """The reason that `/health` gives."""

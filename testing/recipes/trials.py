@@ -65,7 +65,7 @@ def set_up_then_the_founders_disk(site, load):
 @trial()
 def watching_then_the_leader(site, load):
     look, token, certificate = guide("Commands") + guide("The status page") + guide("Probes and metrics")
-    site.shell(look.replace("MODEL", MODEL))
+    site.shell("cd ~\n" + look.replace("MODEL", MODEL))
     # The tunnel is left out, since this shell is on trainer-0 already.
     site.shell(f"cd ~\n{token.splitlines()[0]}\n{certificate}")
     site.shell("""cd ~; curl -sf --noproxy '*' -u any:$(<status.token) http://127.0.0.1:7480/ >/dev/null

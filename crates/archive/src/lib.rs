@@ -1,4 +1,4 @@
-//! The stored form of an archive of versions in object storage: see `docs/reference/formats.md`.
+//! The stored form of an archive of versions in object storage: see `crates/FORMATS.md`.
 //!
 //! Each object is named by a hash of what it stands for, so no name ever gives other tensors, and sending one twice does
 //! no harm. A version is in the archive once its [`Manifest`] is, and that is written last.

@@ -95,6 +95,10 @@ pub struct Catalog {
     /// Whether it has only its first leader's lowest level, and has yet to get the highest that all its founders support.
     #[serde(default, skip_serializing_if = "reshard_base::wire::is_default")]
     pub is_being_founded: bool,
+    /// The last writer group from before the third level, which brought coded files. No store codes its extents, or those
+    /// of an earlier group, since another may have them plain.
+    #[serde(default, skip_serializing_if = "reshard_base::wire::is_default")]
+    pub last_plain_group: u64,
     /// See [`reshard_base::pretend`].
     #[cfg(feature = "pretend")]
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -235,6 +239,7 @@ impl Catalog {
         let before = self.feature_level();
         self.feature_level = Some(before.max(to));
         if before < FeatureLevel::THIRD && to >= FeatureLevel::THIRD {
+            self.last_plain_group = self.last_group;
             self.note_earlier_forces();
         }
     }
@@ -343,8 +348,8 @@ impl Catalog {
             is_delta: placed.is_delta,
             stand_in: placed.stand_in.map(|stand_in| stand_in.map(&mut position)),
         };
-        let extents = extents.map(entry).collect();
-        Manifest { stores, extents }
+        let extents = Vec::from_iter(extents.map(entry)).into();
+        Manifest { stores: stores.into(), extents }
     }
 
     /// A store as a manifest lists it.

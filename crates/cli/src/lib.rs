@@ -15,6 +15,7 @@ mod logs;
 mod manage;
 mod members;
 mod node;
+mod notes;
 mod output;
 mod parked;
 mod paths;
@@ -130,7 +131,7 @@ enum Command {
 /// as `["/usr/bin/reshard"]` or `["python3", "-m", "reshard"]`: `up` and `bench` start processes with it.
 /// It takes over SIGINT and SIGTERM, so the process should exit when it returns.
 pub fn main(args: Vec<OsString>, program: Vec<OsString>) -> u8 {
-    let command = paths::local_only(help::grouped(Command::command()))
+    let command = paths::local_only(notes::added(help::grouped(Command::command())))
         .try_get_matches_from(["reshard".into()].into_iter().chain(args.clone()))
         .and_then(|matches| Command::from_arg_matches(&matches));
     let is_server = matches!(command, Ok(Command::Node(_) | Command::Up(_) | Command::Follow(_)));

@@ -141,13 +141,13 @@ pub async fn fence(FenceArgs { model, client }: FenceArgs) -> Result<()> {
 pub struct ConfigureArgs {
     /// The model, which need not have a version yet
     model: String,
-    /// Keep the newest N versions, besides pinned and held ones
+    /// Keep the newest N versions, besides pinned and held ones [at first: 4]
     #[arg(long, value_name = "N")]
     retain: Option<u32>,
-    /// Where the copies of a new version are when it commits
+    /// Where the copies of a new version are when it commits [at first: disk]
     #[arg(long, value_name = "disk|memory")]
     durability: Option<Durability>,
-    /// How many stores hold each byte, of the existing versions too
+    /// How many stores hold each byte, of the existing versions too [at first: 2]
     #[arg(long, value_name = "2|3")]
     copies: Option<u32>,
     #[command(flatten)]

@@ -66,7 +66,7 @@ struct Settings {
     /// Where to listen [default: 127.0.0.1:7400]
     #[arg(long, env = "RESHARD_LISTEN", value_name = "HOST:PORT")]
     listen: Option<String>,
-    /// Where other hosts reach this node [default: where it listens]
+    /// Where other hosts reach this node [default: where it listens, with the machine's name for 0.0.0.0]
     #[arg(long, env = "RESHARD_ADVERTISE", value_name = "HOST:PORT")]
     advertise: Option<String>,
     /// The failure domain; one never holds both copies [default: this machine, whatever container the node is in]
@@ -107,19 +107,19 @@ struct Settings {
     /// Always pull whole parcels, not changes
     #[arg(long, env = "RESHARD_NO_DELTA", switch())]
     no_delta: Option<bool>,
-    /// Memory for stored versions, such as 4GiB [default: follows the cgroup's limit]
+    /// Memory for stored versions, such as 4GiB [default: a quarter of the cgroup's or the machine's]
     #[arg(long, env = "RESHARD_STORE_MEMORY", value_name = "SIZE")]
     store_memory: Option<ByteSize>,
-    /// Memory for staging whole versions [default: follows the free memory]
+    /// Memory for staging whole versions [default: half of the cgroup's or the machine's, while it is free]
     #[arg(long, env = "RESHARD_STAGE_MEMORY", value_name = "SIZE")]
     stage_memory: Option<ByteSize>,
-    /// Memory for this host's share of its site's copy of the models; 0 keeps nothing [default: follows the free memory]
+    /// Memory for this host's share of its site's copy of the models; 0 keeps nothing [default: a quarter of --stage-memory]
     #[arg(long, env = "RESHARD_KEEP_MEMORY", value_name = "SIZE")]
     keep_memory: Option<ByteSize>,
-    /// Disk space for staging what doesn't fit in memory [default: follows the disk]
+    /// Disk space for staging what doesn't fit in memory [default: nearly the whole disk]
     #[arg(long, env = "RESHARD_SPILL_DISK", value_name = "SIZE")]
     spill_disk: Option<ByteSize>,
-    /// Disk space for stored versions [default: follows the disk]
+    /// Disk space for stored versions [default: nearly the whole disk]
     #[arg(long, env = "RESHARD_DISK", value_name = "SIZE")]
     disk: Option<ByteSize>,
     /// Threads that move data [default: follows the cores]

@@ -203,7 +203,7 @@ impl Cluster {
             .try_for_each(|host| self.start(host))
     }
 
-    /// Waits until the catalog sees every node alive, and every voter voting.
+    /// Waits until the catalog sees every node alive, and every voter voting and caught up.
     pub async fn wait_ready(&self, timeout: Duration) -> Result<()> {
         let deadline = Instant::now() + timeout;
         loop {
@@ -224,8 +224,11 @@ impl Cluster {
     fn first_missing(&self, status: &ClusterStatus) -> Option<usize> {
         let is_alive =
             |host| status.nodes.iter().any(|node| node.alive && node.address == self.address(host));
-        let votes =
-            |host| status.voters.iter().any(|voter| voter.voting && voter.address == self.address(host));
+        // A voter that has just started has its seat before it has caught up, and can't make a majority with one other.
+        let is_ready = |id| status.nodes.iter().any(|node| node.id == id && node.ready);
+        let votes = |host| {
+            status.voters.iter().any(|it| it.voting && it.address == self.address(host) && is_ready(it.id))
+        };
         let dead = self.hosts_with(|_| true).find(|&host| !is_alive(host));
         dead.or_else(|| self.hosts_with(|roles| roles.voter).find(|&host| !votes(host)))
     }

@@ -211,6 +211,7 @@ impl Nodes {
             lacking: node.lacking(step, beat.peer.id),
             silences,
             open_groups: groups.into_iter().filter(is_open).collect(),
+            last_plain_group: step.catalog.last_plain_group,
             nodes: self.heard.len() as u32,
             ..of_models
         })
@@ -448,6 +449,7 @@ impl Nodes {
         let others = step.catalog.stores.keys().copied().filter(|id| !holders.contains(id));
         let parts = predecessor::stores_with_parts(step.catalog, extent);
         let source = |store| {
+            note_scan(1);
             let has_a_holders_disk =
                 || holders.iter().any(|it| self.heard[&store].has_disk_of(step, store, *it));
             // A disk that has turned read-only may still give every byte.

@@ -8,12 +8,13 @@ mod order;
 mod strikes;
 
 use std::{
+    cell::LazyCell,
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use reshard_base::{ErrorKind, NodeId, Result, timing::REPAIR_OVERDUE_AFTER};
+use reshard_base::{ErrorKind, NodeId, Result, metered::note_scan, timing::REPAIR_OVERDUE_AFTER};
 
 pub(super) use self::order::order_copy;
 use self::{order::Haste, strikes::Strikes};
@@ -45,6 +46,10 @@ const REST_AFTER_FAILURE: Duration = Duration::from_secs(3);
 const FULL_FOR: Duration = REST_AFTER_FAILURE.saturating_mul(4);
 /// How long the same damaged files are left alone after they have failed to make up their extent.
 const REST_AFTER_LOSS: Duration = Duration::from_secs(60);
+/// The waiting copies are gone through after each one that ends, until this many have been looked at in one tick.
+const LOOKS_PER_TICK: usize = 4096;
+/// Passing over so many costs about as much as looking at one.
+const SKIPS_PER_LOOK: usize = 32;
 /// The most holders that one entry drops.
 const DROPPED_AT_ONCE: usize = 4096;
 
@@ -62,6 +67,12 @@ impl Job {
     fn weight(&self) -> usize {
         if self.haste.lacks_only_deltas { 1 } else { DELTA_JOBS_PER_COPY }
     }
+}
+
+enum Plan {
+    Start(Job),
+    /// The store that should make the copy has no room for another.
+    Wait,
 }
 
 /// Why a holder's copy must be made again. The most urgent reason comes first.
@@ -134,6 +145,10 @@ pub(super) struct Repair {
     waiting: BTreeMap<ExtentId, (Time, Need)>,
     last_success: Time,
     running: BTreeMap<ExtentId, Job>,
+    /// Whether a copy has ended since all of `wanted` was last gone through.
+    has_new_room: bool,
+    /// How many of its entries have been looked at in this tick, after copies that ended.
+    looks: usize,
     resting_stores: BTreeMap<NodeId, Time>,
     resting_extents: BTreeMap<ExtentId, Time>,
     strikes: Strikes,
@@ -221,8 +236,12 @@ impl Repair {
     }
 
     pub fn tick(&mut self, step: &mut Step, nodes: &Nodes, urge: impl Fn(PublishId) -> Urge) {
+        self.looks = 0;
         let is_scan_due = step.now >= self.next_scan;
         if !is_scan_due && !self.absences.is_due(step.now) {
+            if self.has_new_room {
+                self.start_copies(step, nodes, None);
+            }
             return;
         }
         self.resting_stores.retain(|id, until| {
@@ -247,7 +266,7 @@ impl Repair {
             self.note_waiting(step.now);
             self.level(step, nodes);
         }
-        self.start_copies(step, nodes);
+        self.start_copies(step, nodes, None);
     }
 
     /// Stops waiting for holders that are to be replaced, since their chains can't be copied until they have answered.
@@ -370,24 +389,29 @@ impl Repair {
         self.defeats.retain(|_, loss| now < loss.when + REST_AFTER_LOSS);
     }
 
-    fn start_copies(&mut self, step: &mut Step, nodes: &Nodes) {
+    /// If a copy has just `freed` a store, this stops once that store is full again, and the next tick does the rest.
+    fn start_copies(&mut self, step: &mut Step, nodes: &Nodes, freed: Option<NodeId>) {
+        self.has_new_room = freed.is_some();
+        self.looks += self.running.len() + self.wanted.len() / SKIPS_PER_LOOK;
         let catalog = step.catalog;
-        let busy = |id: &NodeId| self.running.values().filter(|job| job.to == *id).map(Job::weight).sum();
         let usable = catalog.stores.iter().filter(|(id, store)| {
             !store.draining && nodes.is_storing(step, **id) && !self.resting_stores.contains_key(id)
         });
-        let mut room: BTreeMap<NodeId, usize> = usable
-            .map(|(id, _)| (*id, (COPIES_PER_STORE * DELTA_JOBS_PER_COPY).saturating_sub(busy(id))))
-            .collect();
+        let mut room =
+            BTreeMap::from_iter(usable.map(|(id, _)| (*id, COPIES_PER_STORE * DELTA_JOBS_PER_COPY)));
+        for job in self.running.values() {
+            room.entry(job.to).and_modify(|free| *free = free.saturating_sub(job.weight()));
+        }
         let mut busy_chains: BTreeSet<_> =
             self.running.keys().filter_map(|extent| Chain::of(catalog, *extent)).collect();
         let mut wanted = std::mem::take(&mut self.wanted);
         let hopeless =
             BTreeSet::from_iter(self.losses.keys().filter_map(|extent| Chain::of(catalog, *extent)));
         let mut stays = |&(need, Reverse(extent), from): &(Need, Reverse<ExtentId>, NodeId), turn| {
-            if room.values().all(|free| *free == 0) {
+            if freed.is_some_and(|id| room.get(&id) == Some(&0)) || room.values().all(|free| *free == 0) {
                 return true;
             }
+            self.looks += 1;
             let Some(chain) = Chain::of(catalog, extent) else { return false };
             let is_unsaved = |version: &Version| version.info.state == VersionState::Committed;
             let own_turn = if !hopeless.contains(&chain) {
@@ -403,11 +427,11 @@ impl Repair {
             {
                 return true;
             }
-            let Some(job) = self.plan_copy(step, nodes, &room, need, extent, from) else { return true };
+            let Some(plan) = self.plan_copy(step, nodes, &room, need, extent, from) else { return true };
             // The chain's older versions wait too while its store has no room.
             busy_chains.insert(chain);
-            let Some(free) = room.get_mut(&job.to).filter(|free| **free > 0) else { return true };
-            *free = free.saturating_sub(job.weight());
+            let Plan::Start(job) = plan else { return true };
+            room.entry(job.to).and_modify(|free| *free = free.saturating_sub(job.weight()));
             *self.load.entry(job.to).or_default() += 1;
             let returns_since =
                 self.levelling.returns_since(catalog, extent).filter(|_| need == Need::Levelling);
@@ -425,9 +449,13 @@ impl Repair {
         wanted.retain(|copy| stays(copy, Turn::Usual));
         wanted.retain(|copy| hopeless.is_empty() || stays(copy, Turn::Hopeless));
         self.wanted = wanted;
+        // A tick's own pass over a long list would leave no looks for the copies that end.
+        if freed.is_none() {
+            self.looks = 0;
+        }
     }
 
-    /// The store that it picks may have no room now.
+    /// Most copies of a long list must wait, so finding that out takes no walk over the stores.
     fn plan_copy(
         &self,
         step: &Step,
@@ -436,7 +464,7 @@ impl Repair {
         need: Need,
         extent: ExtentId,
         from: NodeId,
-    ) -> Option<Job> {
+    ) -> Option<Plan> {
         let catalog = step.catalog;
         let placed = placement(step, extent)?;
         let kept = if need == Need::TooFew { placed.holders } else { placed.holders.without(from) };
@@ -444,6 +472,7 @@ impl Repair {
         let is_only_slow =
             need == Need::Lost && self.laggards.contains(&from) && nodes.serves(step, from, extent);
         let fits = |id: &NodeId| {
+            note_scan(1);
             room.contains_key(id)
                 && !self.obstacles.contains(&(extent.publish, *id))
                 && placed.holders.contains(&from)
@@ -453,12 +482,14 @@ impl Repair {
                 && (need != Need::Draining || !catalog.gives_up_a_rack(placed.holders, from, *id))
                 && (!is_only_slow || fit(id).shares_a_rack <= fit(&from).shares_a_rack)
         };
-        let sources = nodes.sources(step, extent, placed.holders);
-        let rank = |id: &NodeId| self.strikes.rank(*id, &sources);
+        let sources = LazyCell::new(|| nodes.sources(step, extent, placed.holders));
+        let rank = |id: &NodeId| if self.strikes.has_any(*id) { self.strikes.rank(*id, &sources) } else { 0 };
         let is_replaced = need == Need::Absent && room.keys().any(|id| *id != from && fits(id));
         let is_eligible = |id: &NodeId| fits(id) && !(is_replaced && *id == from);
-        let (best_rank, best_fit) =
-            room.keys().filter(|id| is_eligible(id)).map(|id| (rank(id), fit(id))).min()?;
+        let merits = room.keys().filter(|id| is_eligible(id)).map(|id| (rank(id), fit(id)));
+        // Mostly the first store has no fault, and the others needn't be looked at.
+        let faultless = merits.clone().find(|merit| *merit == (0, Fit::default()));
+        let (best_rank, best_fit) = faultless.or_else(|| merits.min())?;
         let is_best =
             |id: &NodeId| is_eligible(id) && rank(id) == best_rank && (*id == from || fit(id) == best_fit);
         let emptiest = || {
@@ -479,14 +510,20 @@ impl Repair {
                 .into_iter()
                 .chain(predecessor::other_holders(catalog, extent))
                 .chain(
-                    sources
-                        .iter()
-                        .filter(|it| need == Need::SameRack && it.has == Has::Sound)
+                    (need == Need::SameRack)
+                        .then(|| sources.iter())
+                        .into_iter()
+                        .flatten()
+                        .filter(|it| it.has == Has::Sound)
                         .map(|it| it.store),
                 )
                 .find(is_best)
                 .or_else(emptiest),
         }?;
+        if room[&to] == 0 {
+            return Some(Plan::Wait);
+        }
+        let sources = sources.clone();
         let just_failed = |loss: &Loss| loss.sources == sources && step.now < loss.when + REST_AFTER_LOSS;
         if sources.is_empty() && !catalog.is_archived(extent.publish)
             || self.losses.get(&extent).is_some_and(just_failed)
@@ -502,14 +539,14 @@ impl Repair {
         let hopeless_for = defeat
             .filter(|loss| loss.has_just_tried(step.now, &sources))
             .map(|loss| step.now.saturating_sub(loss.began));
-        Some(Job {
+        Some(Plan::Start(Job {
             from,
             to,
             sources,
             need,
             began: step.now,
             haste: Haste { insists, lacks_only_deltas, min_room_bytes, hopeless_for },
-        })
+        }))
     }
 
     pub fn copied(&mut self, step: &mut Step, nodes: &mut Nodes, extent: ExtentId, result: Result<()>) {
@@ -581,9 +618,12 @@ impl Repair {
     }
 
     pub fn finished(&mut self, step: &mut Step, nodes: &Nodes, extent: ExtentId) {
-        self.running.remove(&extent);
+        let freed = self.running.remove(&extent).map(|job| job.to);
         self.wanted.retain(|(_, Reverse(wanted), _)| *wanted != extent);
-        self.start_copies(step, nodes);
+        self.has_new_room = true;
+        if self.looks < LOOKS_PER_TICK {
+            self.start_copies(step, nodes, freed);
+        }
     }
 }
 

@@ -197,6 +197,7 @@ async fn beat_once(node: &Node, sent: &mut Sent) -> Result<()> {
     let all_fit = node.stager.follow(guidance.rosters, guidance.keepers);
     sent.models = guidance.bookmark.filter(|_| all_fit).map(|bookmark| (bookmark, models));
     if let Some(store) = &node.store {
+        store.note_last_plain_group(guidance.last_plain_group);
         guidance.lacking.into_iter().for_each(|lacking| store.note_lacking(lacking));
         store.note_far_bases(guidance.far_bases, guidance.lacks_far_bases);
         store.follow(guidance.free, guidance.surplus, guidance.open_groups);

@@ -258,7 +258,7 @@ async fn serve(config: NodeConfig, lanes: Lanes, stop: impl Future<Output = ()>)
     }
     // Waited for, since that is what removes the socket's file.
     accepting.shutdown().await;
-    // Only now can no reader ask for another hold, which the next process would need the token to end.
+    // It comes last, since readers get no holds afterwards.
     node.session.remove_claims().await;
     let mut told_to_stop = matches!(result, Ok(Ending::Stopped));
     tracing::info!("the node has stopped");

@@ -117,7 +117,7 @@ pub use placed::Placed;
 pub use plan::{Parcel, Plan};
 pub use replicas::ReplicaSums;
 pub use shard::Shard;
-pub use snapshot::{Load, Screen, SnapshotPlan, Update, Updated};
+pub use snapshot::{Load, NonFinite, Screen, SnapshotPlan, Update, Updated};
 pub use sorting::{CellSums, Seams, Sorting};
 pub use stencil::Stencil;
 pub use sums::Sum;

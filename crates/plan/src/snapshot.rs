@@ -9,7 +9,7 @@ mod update;
 
 pub use self::{
     flat::Load,
-    screen::Screen,
+    screen::{NonFinite, Screen},
     update::{Update, Updated},
 };
 use reshard_base::{Error, Hash, Result};

@@ -398,6 +398,7 @@ fn a_screen_knows_the_nans_and_infinities_of_every_dtype() {
         (DType::F8E8M0, 0xfe, None, 0xff),
     ];
     for (dtype, largest, infinity, nan) in cases {
+        use reshard_plan::NonFinite::*;
         let integer = [DType::U8, DType::U16, DType::U32, DType::U64][dtype.size().ilog2() as usize];
         let shards = [("a", integer), ("b", dtype)]
             .map(|(name, dtype)| Shard::part(name, dtype, &[9001], &[0], &[9001]));
@@ -418,17 +419,17 @@ fn a_screen_knows_the_nans_and_infinities_of_every_dtype() {
                     &mut snapshot,
                     update,
                 );
-                updated.map(|it| it.has_unjudged_infinity).map_err(|error| error.message)
+                updated.map(|it| it.non_finite).map_err(|error| error.message)
             };
             assert!(update(nan, false).unwrap_err().contains("\"b\" has a NaN"), "{dtype}");
             if let Some(infinity) = infinity {
                 assert_eq!(
                     [update(infinity, false), update(infinity, true)],
-                    [Ok(true), Ok(false)],
+                    [Ok(Unjudged), Ok(Old)],
                     "{dtype}"
                 );
             }
-            assert_eq!([update(largest, false), update(largest, true)], [Ok(false), Ok(false)], "{dtype}");
+            assert_eq!([update(largest, false), update(largest, true)], [Ok(Absent), Ok(Absent)], "{dtype}");
             assert!(
                 infinity.is_none_or(|bits| update(bits, true).unwrap_err().contains("now infinite")),
                 "{dtype}"

@@ -113,10 +113,7 @@ fn describe_all() -> String {
 fn extents_and_staging_buffers_keep_their_byte_order() {
     let (golden, found) = (std::fs::read_to_string(GOLDEN).unwrap(), describe_all());
     for (golden, found) in golden.lines().zip(found.lines()) {
-        assert_eq!(
-            found, golden,
-            "see \"The byte order\" in docs/reference/formats.md before you change the file"
-        );
+        assert_eq!(found, golden, "see \"The byte order\" in crates/FORMATS.md before you change the file");
     }
     assert_eq!(found.lines().count(), golden.lines().count());
 }

@@ -276,9 +276,10 @@ impl Staged {
             .map(|staging| staging.outcome.get().into_iter().flatten().for_each(|it| it.give_way(gives_way)))
     }
 
-    /// Whether the fetch should stage again, after a `NotFound` with this message.
-    fn moves_on(&self, message: &str) -> PyResult<bool> {
-        let moves_on = |staged: &client::Staged| staged.moves_on(&Error::not_found(message));
+    /// Whether the fetch should stage again, after a `NotFound` with this message and code.
+    fn moves_on(&self, message: &str, code: &str) -> PyResult<bool> {
+        let error = Error::not_found(message).with_code(client::ErrorCode::named(code));
+        let moves_on = |staged: &client::Staged| staged.moves_on(&error);
         self.0.get().map(|staging| staging.outcome.get().into_iter().flatten().any(moves_on))
     }
 

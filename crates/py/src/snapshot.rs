@@ -16,14 +16,14 @@ pub enum Source {
 }
 
 pub enum Snapshot {
-    Host(HostMemory),
+    Host(Box<HostMemory>),
     Device(DeviceSnapshot<TorchDevice>),
 }
 
 impl Snapshot {
     pub async fn new(rank: RankLayout, source: &Source) -> Result<Self> {
         match source {
-            Source::Host(_) => HostMemory::new(rank).await.map(Self::Host),
+            Source::Host(_) => HostMemory::new(rank).await.map(Box::new).map(Self::Host),
             Source::Device(source) => DeviceSnapshot::new(rank, source.device().clone()).map(Self::Device),
         }
     }

@@ -7,10 +7,10 @@
 //! Far from the leader, that fetch would double each call's time. There the courier is always the first member, which
 //! makes its own calls in full, and so has the bytes when the others have the hash. See `journal/round-trips.md`.
 
-use std::{pin::pin, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{Either, select};
+use futures::{StreamExt, stream::FuturesUnordered};
 use reshard_base::{
     Error, ErrorKind, Hash, Result,
     wire::{decode, encode},
@@ -20,7 +20,7 @@ use reshard_wire::{
     HoldId, Manifest, Selector,
     message::{CatalogRequest, CatalogResponse, Heard, PeerRequest, PeerResponse, Resolved},
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Session;
 use crate::expect;
@@ -29,7 +29,7 @@ use crate::expect;
 const MIN_COURIERS: usize = 3;
 /// How long a courier may take before the next member is asked too.
 const FIRST_COURIER_TIME: Duration = Duration::from_millis(200);
-/// How long the couriers may take before the host asks the leader itself.
+/// How long each further turn of couriers may take, and how long one may be silent.
 const COURIER_TIME: Duration = Duration::from_secs(1);
 /// A call on a new connection takes four, and this leaves one to spare.
 const ROUND_TRIPS_OF_A_CALL: u32 = 5;
@@ -103,15 +103,7 @@ impl Session {
             }
             return Ok(response);
         };
-        let bytes = match timeout(COURIER_TIME + self.way_to_leader(), Box::pin(self.ask_couriers(hash)))
-            .await
-            .ok()
-            .flatten()
-        {
-            Some(bytes) => Ok(bytes),
-            None => self.answer(hash).await,
-        };
-        match bytes {
+        match Box::pin(self.ask_couriers(hash)).await {
             Ok(bytes) => decode(&bytes, "the leader's answer"),
             // The leader that had it has gone, or has forgotten it.
             Err(error) if error.kind == ErrorKind::NotFound => self.call(request).await,
@@ -125,36 +117,50 @@ impl Session {
         if round_trip.is_long() { ROUND_TRIPS_OF_A_CALL * round_trip.usual } else { Duration::ZERO }
     }
 
+    /// Asks one more courier whenever those so far are late or have failed, and at last the leader. The first answer counts.
+    ///
     /// All hosts turn to the same second courier, so a silent first one costs the leader only one more copy. A first one that
-    /// the second has overtaken gets no head start until it has won again, or it would delay every answer.
-    async fn ask_couriers(&self, hash: Hash) -> Option<Bytes> {
-        let [first, second] = self.couriers_of(hash)?;
-        let was_overtaken = self.overtaken_courier.lock().as_ref() == Some(&first);
-        let head_start =
-            if was_overtaken { Duration::ZERO } else { FIRST_COURIER_TIME + self.way_to_leader() };
-        let (mut of_first, of_second) =
-            (pin!(self.ask_courier(hash, &first)), pin!(self.ask_courier(hash, &second)));
-        let earlier = match timeout(head_start, &mut of_first).await {
-            Ok(bytes) => Either::Left((bytes, of_second)),
-            Err(_) => select(of_first, of_second).await,
+    /// another has overtaken gets no head start until it has won again, or it would delay every answer.
+    async fn ask_couriers(&self, hash: Hash) -> Result<Bytes> {
+        let (couriers, way) = (self.couriers_of(hash), self.way_to_leader());
+        let was_overtaken = self.overtaken_courier.lock().as_ref() == couriers.first();
+        let head_start = if was_overtaken { Duration::ZERO } else { FIRST_COURIER_TIME + way };
+        let ask = async |turn: usize| {
+            let bytes = self.ask_courier(hash, &couriers[turn]).await?;
+            let mut overtaken = self.overtaken_courier.lock();
+            match turn {
+                0 => _ = overtaken.take_if(|courier| *courier == couriers[0]),
+                _ => *overtaken = Some(couriers[0].clone()),
+            }
+            Some(bytes)
         };
-        match earlier {
-            Either::Left((None, other)) | Either::Right((None, other)) => other.await,
-            Either::Left((bytes, _)) => {
-                self.overtaken_courier.lock().take_if(|courier| *courier == first);
-                bytes
+        let (began, mut asked) = (Instant::now(), FuturesUnordered::new());
+        for turn in 0..couriers.len() {
+            asked.push(ask(turn));
+            let next_turn = began + if turn == 0 { head_start } else { (COURIER_TIME + way) * turn as u32 };
+            if let Ok(Some(bytes)) = timeout_at(next_turn, first_answer(&mut asked)).await {
+                return Ok(bytes);
             }
-            Either::Right((bytes, _)) => {
-                *self.overtaken_courier.lock() = Some(first.clone());
-                bytes
-            }
+        }
+        tokio::select! {
+            biased;
+            Some(bytes) = first_answer(&mut asked) => Ok(bytes),
+            answer = self.answer(hash) => answer,
         }
     }
 
-    fn couriers_of(&self, hash: Hash) -> Option<[String; 2]> {
+    /// This host's couriers, in their turns. Two members are the first couriers, two more the next, then four, and so on.
+    /// A host asks one of each turn before its own. So while couriers are slow the leader's load only doubles, where a whole
+    /// fleet that turned to it at once would fill its link. See `journal/the-target.md`.
+    fn couriers_of(&self, hash: Hash) -> Vec<String> {
         let first = if self.round_trip().is_long() { 0 } else { usize::from(hash.0[0]) };
-        let couriers = self.couriers.lock();
-        (!couriers.is_empty()).then(|| [first, first + 1].map(|at| couriers[at % couriers.len()].clone()))
+        let members = self.couriers.lock();
+        let member = |place: usize| &members[(first + place) % members.len()];
+        let is_own = |place: &usize| self.own.as_ref().is_some_and(|(own, _)| own == member(*place));
+        let own_place = (0..members.len()).find(is_own).unwrap_or(members.len());
+        let counts = (1..).map(|turn| 1 << turn).take_while(|count| 2 * count <= own_place);
+        let places = (0..members.len().min(2)).chain(counts.map(|count| count + own_place % count));
+        places.map(|place| member(place).clone()).collect()
     }
 
     async fn ask_courier(&self, hash: Hash, courier: &str) -> Option<Bytes> {
@@ -193,4 +199,9 @@ impl Session {
             kept.await;
         }
     }
+}
+
+/// It gives `None` once all have failed. Cancel-safe.
+async fn first_answer(asked: &mut FuturesUnordered<impl Future<Output = Option<Bytes>>>) -> Option<Bytes> {
+    asked.filter_map(std::future::ready).next().await
 }

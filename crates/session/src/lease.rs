@@ -62,8 +62,10 @@ pub(super) struct Leases {
     /// The holds of other holders whose claims the node has found closed. It had seen them open, so they aren't copies of
     /// claims that are open elsewhere.
     inherited: BTreeSet<HoldId>,
-    /// The `count` at the last renewal that the leader answered, if that had no hold.
-    idle_at: Option<u32>,
+    /// The holds that a node has taken, until the catalog has confirmed their release.
+    unreleased: BTreeSet<HoldId>,
+    /// Whether a stopping node has given up its token, without which its next process could end no further hold.
+    is_closed: bool,
     /// The checksum of the last renewal that the leader answered.
     last_renewal: Option<u64>,
     /// Whether it has held for a reader that can't be given its lifeline.
@@ -91,7 +93,8 @@ impl Leases {
             token: None,
             claimed: BTreeSet::new(),
             inherited: BTreeSet::new(),
-            idle_at: None,
+            unreleased: BTreeSet::new(),
+            is_closed: false,
             last_renewal: None,
             has_reader_apart: false,
             claims_fail: false,
@@ -106,7 +109,6 @@ impl Leases {
         holds.extend(held.iter().map(|hold| hold.id));
         let sole = held.iter().filter(|hold| hold.origin == Origin::NodeForThisOne).map(|hold| hold.id);
         let tenures = held.iter().map(|hold| (hold.id, *hold.tenure.lock()));
-        let idle_at = holds.is_empty().then_some(self.count);
         let request = CatalogRequest::Renew {
             holder: self.holder,
             name: self.name.clone(),
@@ -115,13 +117,25 @@ impl Leases {
             tenures: tenures.filter(|(_, tenure)| *tenure > Tenure::Lease).collect(),
             inherited: self.inherited.iter().copied().chain(sole).collect(),
         };
-        Round { request, held, idle_at }
+        Round { request, held }
     }
 
-    fn next_id(&mut self, model: &str) -> HoldId {
+    /// There is none once it is closed.
+    fn next_id(&mut self, model: &str) -> Option<HoldId> {
+        if self.is_closed {
+            return None;
+        }
         self.count = self.count.wrapping_add(1);
         let start = u128::from_be_bytes(Hash::of(&encode(&(self.secret, model))).0) as u32;
-        HoldId::new(self.holder, start.wrapping_add(self.count))
+        let id = HoldId::new(self.holder, start.wrapping_add(self.count));
+        self.unreleased.extend(self.claims.as_ref().map(|_| id));
+        Some(id)
+    }
+
+    /// Gives a node's claims and closes, unless the catalog may still have one of its holds.
+    fn close(&mut self) -> Option<Arc<Claims>> {
+        self.is_closed = self.unreleased.is_empty();
+        self.claims.clone().filter(|_| self.is_closed)
     }
 
     /// Without a token, the id is `random`.
@@ -139,8 +153,6 @@ impl Leases {
 struct Round {
     request: CatalogRequest,
     held: Vec<Arc<Hold>>,
-    /// See [`Leases::idle_at`].
-    idle_at: Option<u32>,
 }
 
 struct Lifeline {
@@ -228,8 +240,7 @@ impl Drop for Renewal {
         self.session.leases.lock().held.retain(|held| !Arc::ptr_eq(held, &self.hold));
         if self.own {
             // If this doesn't arrive, the leader notices that the renewals leave the hold out.
-            let release =
-                async move { timeout(HOLD_LEASE, session.call(&CatalogRequest::Release(id))).await };
+            let release = async move { timeout(HOLD_LEASE, session.release(id)).await };
             self.session.spawn_goodbye(release);
         }
     }
@@ -273,6 +284,8 @@ impl Lease {
             Box::pin(session.survey_claims()).await;
         }
         let id = session.leases.lock().next_id(model);
+        // The node's end is about to close the reader's connection.
+        let Some(id) = id else { return std::future::pending().await };
         Self::take_as(session, id, model, selector, announced).await
     }
 
@@ -305,8 +318,8 @@ impl Lease {
 
     /// Drops it, and waits a little for the catalog to hear of that, in case the process exits next.
     pub async fn release(mut self) {
-        let (session, request) = (&self.renewal.session, CatalogRequest::Release(self.id()));
-        if self.renewal.own && matches!(timeout(PATIENCE, session.call(&request)).await, Ok(Ok(_))) {
+        let (session, id) = (&self.renewal.session, self.id());
+        if self.renewal.own && matches!(timeout(PATIENCE, session.release(id)).await, Ok(Ok(()))) {
             self.renewal.own = false;
         }
     }
@@ -357,15 +370,18 @@ impl Session {
         self.leases.lock().place = checksum(&encode(&(place, &reshard_net::default_host_id().ok())));
     }
 
-    /// Has a stopping node delete the folder of its claims, if the leader knows that it holds nothing.
+    /// Has a stopping node delete the folder of its claims, if all its holds are released. It then takes no more.
     pub async fn remove_claims(&self) {
-        let claims = {
-            let leases = self.leases.lock();
-            leases.claims.clone().filter(|_| leases.idle_at == Some(leases.count))
-        };
+        let claims = self.leases.lock().close();
         if let Some(claims) = claims {
             _ = timeout(SURVEY_WITHIN, self.environment.blocking(move || claims.remove())).await;
         }
+    }
+
+    async fn release(&self, id: HoldId) -> Result<()> {
+        self.call(&CatalogRequest::Release(id)).await?;
+        self.leases.lock().unreleased.remove(&id);
+        Ok(())
     }
 
     /// Starts the renewals, unless they have begun. A node does so at its start, which tells the leader which
@@ -539,8 +555,7 @@ impl Session {
     }
 
     /// Takes the holds that have lapsed again.
-    async fn note_renewed(&self, Round { held, idle_at, .. }: Round, lapsed: Vec<HoldId>) {
-        self.leases.lock().idle_at = idle_at;
+    async fn note_renewed(&self, Round { held, .. }: Round, lapsed: Vec<HoldId>) {
         let lapsed = BTreeSet::from_iter(lapsed);
         for hold in held.iter().filter(|hold| !lapsed.contains(&hold.id)) {
             *hold.confirmed.lock() = Instant::now();
@@ -598,5 +613,15 @@ mod tests {
         };
         leases.note_survey(survey, 0);
         assert_eq!(leases.inherited, [dead].into());
+    }
+
+    #[tokio::test]
+    async fn a_node_gives_up_its_token_only_after_its_last_release_and_then_takes_no_hold() {
+        let mut leases = Leases::new(&Environment::real(), Some(&("host:1".into(), "node.sock".into())));
+        let id = leases.next_id("m").unwrap();
+        assert!(leases.close().is_none());
+        leases.unreleased.remove(&id);
+        assert!(leases.close().is_some());
+        assert_eq!(leases.next_id("m"), None);
     }
 }

@@ -3,6 +3,7 @@
 mod climbs;
 mod flips;
 mod passes;
+mod upkeep;
 
 use std::{
     fs, io,

@@ -53,7 +53,8 @@ async fn put(store: &Store, seal: &Seal, bytes: &[u8]) -> Result<()> {
 async fn put_delta(store: &Store, (parent, old): (&Seal, &[u8]), (seal, new): (&Seal, &[u8])) {
     let delta = changes::encode(&Lanes::uniform(2, LEN), old, new).unwrap();
     let (len, sum) = (delta.len() as u32, checksum(&delta));
-    let link = Link { seal: seal.clone(), parent: State::of(parent), count: 1, len, sum };
+    let count = seal.id.publish.sequence as u32;
+    let link = Link { seal: seal.clone(), parent: State::of(parent), count, len, sum };
     let mut arrival = store.cache.buffer_for_delta(&link).await.unwrap();
     arrival.buffer[DeltaFrame::of(&link).delta()].copy_from_slice(&delta);
     store.ingest.save_delta(link, arrival, Durability::Disk).await.unwrap();
@@ -174,6 +175,7 @@ async fn a_full_store_folds_a_plain_or_a_coded_chain_into_a_coded_base() {
         let limit = store.usage().1 + file_bytes(LEN);
         let store = open(&dir, limit);
         assert!(read(&store, &seals[3]) == bytes);
+        store.note_last_plain_group(0);
         store.note_lacking(Vec::new());
         store.follow(seals[..3].iter().map(|seal| seal.id.publish).collect(), Discard::default(), [].into());
         let other =
@@ -182,4 +184,28 @@ async fn a_full_store_folds_a_plain_or_a_coded_chain_into_a_coded_base() {
         store.chains.files.keep_spares(|_, _| false);
         assert!(store.usage().1 < file_bytes(LEN) * 3 / 4 && read(&open(&dir, limit), &seals[3]) == bytes);
     }
+}
+
+/// The other holder may have folded the same chain before the upgrade.
+#[tokio::test]
+async fn a_new_base_is_coded_only_if_its_group_is_known_to_be_from_after_the_upgrade() {
+    let (mut found, mut bytes) = (Vec::new(), weights(LEN, 1));
+    for last_plain_group in [None, Some(1), Some(0)] {
+        let (dir, mut seals) = (tempfile::tempdir().unwrap(), vec![seal(0, &bytes)]);
+        open(&dir, u64::MAX).chains.files.write(&Header::of_extent(&seals[0]), &bytes, 0).unwrap();
+        let store = open(&dir, u64::MAX);
+        last_plain_group.inspect(|group| store.note_last_plain_group(*group));
+        for sequence in 1..=u64::from(chain::CHAIN_LENGTH) + 1 {
+            let old = bytes.clone();
+            bytes.iter_mut().step_by(1000).for_each(|byte| *byte ^= 1);
+            seals.push(seal(sequence, &bytes));
+            put_delta(&store, (&seals[seals.len() - 2], &old), (&seals[seals.len() - 1], &bytes)).await;
+        }
+        let [deleted @ .., base, head] = &seals[..] else { unreachable!() };
+        store.follow(deleted.iter().map(|seal| seal.id.publish).collect(), Discard::default(), [].into());
+        let is_folded = store.compactor.compact(State::of(head)).await.is_ok();
+        assert!(read(&store, head) == bytes);
+        found.push((is_folded, store.chains.index.lock().ancestor(State::of(base)).is_coded));
+    }
+    assert_eq!(found, [(false, None), (true, Some(false)), (true, Some(true))]);
 }

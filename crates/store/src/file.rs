@@ -73,6 +73,8 @@ pub(super) struct Files {
     pub health: Arc<Health>,
     /// Starts the names of its extent files.
     pub name_prefix: OnceLock<String>,
+    /// The last writer group whose extents stay plain, once the leader has said.
+    pub last_plain_group: Mutex<Option<u64>>,
     budget: Arc<Budget>,
     /// Until the folder has been listed to its end, the files that this process has taken charge of or made.
     known: Mutex<Option<BTreeSet<PathBuf>>>,
@@ -144,6 +146,7 @@ impl Files {
             disk,
             health,
             name_prefix: OnceLock::new(),
+            last_plain_group: Mutex::default(),
             budget,
             known: Some(BTreeSet::new()).into(),
             headroom: Headroom::default(),

@@ -8,6 +8,7 @@
 
 mod ancestry;
 mod heirlooms;
+mod scope;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,6 +19,7 @@ pub(super) use ancestry::Anchor;
 use heirlooms::Heirlooms;
 use reshard_base::{Error, Result};
 use reshard_wire::{Discard, Durability, ExtentId, Generation, Inventory, Ledger, PublishId, chain::State};
+pub(super) use scope::Scope;
 
 use super::{
     chain::Chain,
@@ -40,7 +42,7 @@ pub(super) struct Index {
     confirmed: BTreeSet<PublishId>,
     heirlooms: Heirlooms,
     /// The extents that work in progress rests on.
-    anchors: Vec<std::sync::Weak<ExtentId>>,
+    anchors: Vec<(ExtentId, std::sync::Weak<()>)>,
     /// The writer groups that may publish again.
     open_groups: BTreeSet<u64>,
     /// The publishes that readers at far sites have, or are loading.
@@ -49,6 +51,13 @@ pub(super) struct Index {
     is_tight: bool,
     /// Whether any copy may have become needless since the last collection.
     may_have_garbage: bool,
+    /// Where anything has changed since then. What is missing here is freed late, and never early.
+    uncollected: Scope,
+    /// Where anything has changed since the store last took stock.
+    uncounted: Scope,
+    /// How many extents upkeep has walked through.
+    #[cfg(test)]
+    pub walked: std::cell::Cell<usize>,
     /// Whether the folder may hide files.
     is_partial: bool,
     ledger: Ledger,
@@ -74,6 +83,10 @@ impl Index {
             far_bases: BTreeSet::new(),
             is_tight: false,
             may_have_garbage: true,
+            uncollected: Scope::All,
+            uncounted: Scope::All,
+            #[cfg(test)]
+            walked: 0.into(),
             is_partial,
             ledger,
             damage_found: 0,
@@ -107,13 +120,13 @@ impl Index {
     /// Takes a file that the folder didn't list at the start.
     pub fn adopt_late(&mut self, found: Found) {
         self.adopt(found);
-        self.note_change();
+        self.note_change_anywhere();
     }
 
     /// Notes that the folder has at last been listed to its end.
     pub fn note_listed(&mut self) {
         self.is_partial = false;
-        self.note_change();
+        self.note_change_anywhere();
     }
 
     /// Takes what a second try has `found` in a file that couldn't be read at the start. A spare gives `None`.
@@ -123,7 +136,7 @@ impl Index {
             Some(place) if is_news => {
                 self.nameless.remove(place).file.disown();
                 found.into_iter().for_each(|found| self.adopt(found));
-                self.note_change();
+                self.note_change_anywhere();
             }
             _ => found.iter().for_each(|found| found.file().disown()),
         }
@@ -168,6 +181,10 @@ impl Index {
         self.listed.iter().copied()
     }
 
+    pub fn listed_in(&self, scope: &Scope) -> impl DoubleEndedIterator<Item = ExtentId> {
+        self.listed().filter(|id| scope.contains(id))
+    }
+
     pub fn is_listed(&self, id: ExtentId) -> bool {
         self.listed.contains(&id)
     }
@@ -175,6 +192,7 @@ impl Index {
     /// Answers for an extent from now on.
     pub fn list(&mut self, id: ExtentId) {
         if self.listed.insert(id) {
+            self.touch(id);
             self.ledger.note_change();
         }
     }
@@ -192,6 +210,11 @@ impl Index {
     /// Each comes after those that it rests on.
     pub fn all_sound(&self) -> impl Iterator<Item = &Arc<ExtentCopy>> {
         self.wholes.values().chain(self.deltas.values())
+    }
+
+    /// The part of [`Self::all_sound`] that is in scope.
+    pub fn sound_in(&self, scope: &Scope) -> impl Iterator<Item = &Arc<ExtentCopy>> {
+        self.wholes.iter().chain(&self.deltas).filter(|(id, _)| scope.contains(id)).map(|(_, copy)| copy)
     }
 
     /// The states of which it has any copy.
@@ -251,7 +274,7 @@ impl Index {
         if !copy.is_on_disk() && (is_durable || self.kind_of(&copy).contains_key(&id)) {
             return Ok(());
         }
-        self.note_change();
+        self.note_change(id);
         let state = copy.state();
         self.kind_of(&copy).insert(id, copy).inspect(|replaced| replaced.free());
         self.free_replaced(state);
@@ -275,7 +298,7 @@ impl Index {
                 self.damaged.remove(&state.id).into_iter().flatten().partition(is_replaced);
             replaced.iter().for_each(|copy| copy.free());
             self.damaged.extend((!others.is_empty()).then_some((state.id, others)));
-            self.note_change();
+            self.note_change(state.id);
         }
     }
 
@@ -299,10 +322,10 @@ impl Index {
     pub fn set_aside(&mut self, copy: Arc<ExtentCopy>) {
         copy.quarantined.store(true, Relaxed);
         copy.file.get().inspect(|file| file.never_reuse());
+        self.note_change(copy.seal.id);
         let others = self.damaged.entry(copy.seal.id).or_default();
         others.retain(|other| other.is_on_disk());
         others.push(copy);
-        self.note_change();
     }
 
     /// Notes that a leader may come to rely on this store's copy.
@@ -321,44 +344,76 @@ impl Index {
     }
 
     /// Notes that a file has passed its first check, which may make its ancestors needless.
-    pub fn note_check(&mut self) {
+    pub fn note_check(&mut self, id: ExtentId) {
         self.may_have_garbage = true;
+        self.touch(id);
     }
 
-    /// Notes that the inventory, and what is needed, may have changed.
-    pub fn note_change(&mut self) {
+    /// Notes that the inventory, and what is needed, may have changed with this extent.
+    pub fn note_change(&mut self, id: ExtentId) {
         self.may_have_garbage = true;
         self.ledger.note_change();
+        self.touch(id);
+    }
+
+    fn note_change_anywhere(&mut self) {
+        self.may_have_garbage = true;
+        self.ledger.note_change();
+        self.touch_all();
+    }
+
+    /// Has the next collection, and the next count, look at this extent's chains.
+    fn touch(&mut self, id: ExtentId) {
+        self.uncollected.add(id);
+        self.uncounted.add(id);
+    }
+
+    /// Has them look at everything.
+    pub fn touch_all(&mut self) {
+        (self.uncollected, self.uncounted) = (Scope::All, Scope::All);
+    }
+
+    /// Where anything has changed since the last call.
+    pub fn take_uncounted(&mut self) -> Scope {
+        self.sweep_anchors();
+        self.uncounted.take()
     }
 
     /// Takes the leader's word for which of this store's extents have no sound copy here.
     pub fn note_lacking(&mut self, lacking: Vec<ExtentId>) {
         if self.heirlooms.note_lacking(lacking) {
-            self.note_change();
+            self.note_change_anywhere();
         }
     }
 
     pub fn note_far_bases(&mut self, mut bases: BTreeSet<PublishId>, lacks_some: bool) {
         bases.extend(self.far_bases.iter().filter(|_| lacks_some));
         self.may_have_garbage |= !self.far_bases.is_subset(&bases);
-        self.far_bases = bases;
+        if std::mem::replace(&mut self.far_bases, bases) != self.far_bases {
+            self.uncollected = Scope::All;
+        }
     }
 
     /// Frees dead publishes, and carries out the part of the leader's order that no repair has overtaken.
     pub fn free(&mut self, dead: Vec<PublishId>, order: Discard, open_groups: BTreeSet<u64>) {
-        self.may_have_garbage |= open_groups != self.open_groups;
-        self.open_groups = open_groups;
+        if std::mem::replace(&mut self.open_groups, open_groups) != self.open_groups {
+            (self.may_have_garbage, self.uncollected) = (true, Scope::All);
+        }
         let order = self.ledger.admit(order);
         self.unlisted.extend(&order.extents);
+        order.extents.iter().for_each(|id| self.touch(*id));
         let of_publish = |publish| ExtentId { publish, index: 0 }..=ExtentId { publish, index: u32::MAX };
         for extents in dead.into_iter().map(of_publish).chain(order.extents.iter().map(|id| *id..=*id)) {
-            self.listed.extract_if(extents, |_| true).for_each(drop);
-            self.note_change();
+            for id in Vec::from_iter(self.listed.extract_if(extents, |_| true)) {
+                self.touch(id);
+            }
+            self.may_have_garbage = true;
+            self.ledger.note_change();
         }
         self.confirmed.retain(|publish| self.listed.range(of_publish(*publish)).next().is_some());
         if order.nameless {
             self.nameless.drain(..).for_each(|nameless| nameless.file.free());
-            self.note_change();
+            self.note_change_anywhere();
         }
         self.collect();
     }

@@ -192,6 +192,11 @@ impl Store {
         self.chains.index.lock().note_lacking(lacking);
     }
 
+    /// Takes the leader's word for the last writer group whose extents stay plain.
+    pub fn note_last_plain_group(&self, group: u64) {
+        *self.chains.files.last_plain_group.lock() = Some(group);
+    }
+
     /// Takes the leader's word for what readers at far sites have. The deltas from there on stay, while there is room.
     /// If it `lacks_some`, the earlier ones stand too.
     pub fn note_far_bases(&self, bases: BTreeSet<PublishId>, lacks_some: bool) {

@@ -1,6 +1,6 @@
 //! How stores name the parts of a chain: a whole extent, its base, and the deltas after it.
 //!
-//! A [`LinkRecord`] is stored in the files of deltas: see `docs/reference/formats.md`.
+//! A [`LinkRecord`] is stored in the files of deltas: see `crates/FORMATS.md`.
 
 use reshard_base::{Error, Hash, Result, encode};
 use reshard_plan::{CHUNK_BYTES, MAX_EXTENT_BYTES};

@@ -58,6 +58,10 @@ class Follower:
         """Whether the buffers are on their way to a committed version. It never waits."""
         return self._failure is None and self._frozen_at is None and self._newest() < version
 
+    def has(self, version: int) -> bool:
+        """Whether a pause would load this version. It never waits."""
+        return self._version() == version
+
     def received_bytes(self) -> int:
         """What the version in the buffers has cost."""
         return read.received_bytes if (read := self._reader.last_read) else 0

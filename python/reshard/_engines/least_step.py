@@ -2,6 +2,7 @@
 
 An engine sends the step with each label, from the process that has the weights. A request waits until the
 engine seems to have its step, and then each part of its answer is checked against the weights that made it.
+So is each part of an answer that only needs some version.
 """
 
 from __future__ import annotations
@@ -22,6 +23,8 @@ from .polling import pause_after
 from .shared import SharedQuestion
 
 HEADER = "x-reshard-min-step"
+#: A request with this header gets 503 while the engine's weights are no version's.
+NEEDS_VERSION = "x-reshard-needs-version"
 #: How long a request waits for its step.
 WAITS_S = 5.0
 #: For so long after the engine was seen at a step, a request is let in without a question.
@@ -36,11 +39,13 @@ class Weights(NamedTuple):
         label: Its `weight_version`.
         step: The training step of that version.
         oldest: The lowest step of these and of any weights whose caches they reuse. None if one had none.
+        is_foreign: Whether the engine has the label from elsewhere, so that even a number names no version.
     """
 
     label: str
     step: int | None = None
     oldest: int | None = None
+    is_foreign: bool = False
 
     def tag(self) -> str:
         """What travels in the label's place, from the engine to its HTTP server."""
@@ -66,7 +71,9 @@ class Weights(NamedTuple):
 @functools.lru_cache(maxsize=64)
 def weights_of(tag: str) -> Weights:
     """A label that is no tag is not of reshard's making."""
-    return Weights(*json.loads(tag.removeprefix(_TAG))) if tag.startswith(_TAG) else Weights(tag)
+    if tag.startswith(_TAG):
+        return Weights(*json.loads(tag.removeprefix(_TAG)))
+    return Weights(tag, is_foreign=True)
 
 
 def _age(weights: Weights) -> float:
@@ -74,16 +81,18 @@ def _age(weights: Weights) -> float:
 
 
 class Record:
-    """The weights that have worked for one request, and the least step that it demands."""
+    """The weights that have worked for one request, and what it demands of them."""
 
-    def __init__(self, least: int | None = None) -> None:
-        self.least = least
+    def __init__(self, least: int | None = None, needs_version: bool = False) -> None:
+        self.least, self.needs_version = least, needs_version
         #: By label.
         self.steps: dict[str, int] = {}
         #: That of the request which has made the stored answer that this one fetches.
         self.origin: Record | None = None
         self._last: Weights | None = None
         self._oldest: Weights | None = None
+        #: The label of any that were no version's.
+        self._stray: str | None = None
 
     def note(self, weights: Weights) -> None:
         """Call this before anything that they have made can be sent."""
@@ -91,6 +100,8 @@ class Record:
             self._last, self._oldest = weights, min(self._oldest or weights, weights, key=_age)
             if weights.step is not None:
                 self.steps[weights.label] = weights.step
+            if weights.is_foreign or not weights.label.isdigit():
+                self._stray = weights.label
 
     def named(self, span: dict[str, Any]) -> dict[str, Any]:
         """The span with its version's step, if that has one."""
@@ -98,6 +109,8 @@ class Record:
 
     def refusal(self) -> str | None:
         made = self.origin or self
+        if made._stray is not None and (self.needs_version or made.needs_version):
+            return f"the request needs a version, and the weights labelled {made._stray!r} were none"
         demands = [it for it in (self.least, made.least) if it is not None]
         return made._oldest.why_too_old(max(demands)) if demands and made._oldest else None
 
@@ -133,7 +146,7 @@ class Gate:
             return await _refuse(scope, send, HTTPStatus.BAD_REQUEST, str(error))
         if least is not None and (reason := await self._wait(ask, least)):
             return await _refuse(scope, send, HTTPStatus.SERVICE_UNAVAILABLE, reason)
-        RECORD.set(record := Record(least))
+        RECORD.set(record := Record(least, NEEDS_VERSION.encode() in dict(scope["headers"])))
         await app(scope, receive, _Checking(scope, send, record))
 
     async def _wait(self, ask: Callable[[], Awaitable[Iterable[Weights]]], least: int) -> str | None:
@@ -166,7 +179,7 @@ class _Checking:
         self._has_started = self._has_refused = self._names_events = False
 
     async def __call__(self, message: Scope) -> None:
-        if self._record.least is None and self._record.origin is None:
+        if self._record.least is None and not self._record.needs_version and self._record.origin is None:
             return await self._send(message)
         if self._has_refused:
             return

@@ -57,7 +57,7 @@ def start(
         )
     os.environ[STARTS_EMPTY] = "1"
     if follows:
-        command = [*_PYTHON, __name__, str(os.getpid()), "follow", f"--engine={url}", *flags, "--", model]
+        command = _command("follow", f"--engine={url}", *flags, "--", model)
         threading.Thread(target=_keep_running, args=[command], name="reshard-follow", daemon=True).start()
     return str(folder)
 
@@ -85,9 +85,14 @@ def _options(extra: object) -> dict[str, object]:
     return {key: it for key, it in given.items() if it is not None}
 
 
+def _command(*arguments: str) -> list[str]:
+    """One of `reshard`, which ends with the thread that runs it, even if this process is killed."""
+    return [*_PYTHON, __name__, str(os.getpid()), *arguments]
+
+
 def _run(*arguments: str) -> None:
     """Its error goes to stderr."""
-    if code := subprocess.run([*_PYTHON, "reshard", *arguments], stdout=subprocess.DEVNULL).returncode:
+    if code := subprocess.run(_command(*arguments), stdout=subprocess.DEVNULL).returncode:
         raise SystemExit(code)
 
 
@@ -119,11 +124,11 @@ def _keep_running(command: list[str]) -> None:
     os.kill(os.getpid(), signal.SIGTERM)
 
 
-def _follow_until_the_end_of(parent: int, arguments: list[str]) -> None:
+def _run_until_the_end_of(parent: int, arguments: list[str]) -> None:
     ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGTERM)
     if os.getppid() == parent:
         os.execv(sys.executable, [*_PYTHON, "reshard", *arguments])
 
 
 if __name__ == "__main__":
-    _follow_until_the_end_of(int(sys.argv[1]), sys.argv[2:])
+    _run_until_the_end_of(int(sys.argv[1]), sys.argv[2:])

@@ -33,7 +33,8 @@ def source(
     """A source for `reshard.torch.Publisher`, of the tensors that `bridge.export_hf_weights` would give.
 
     All ranks call this together. It records where Bridge puts each element of this rank's parameters, and
-    checks that against Bridge's gathered export. The source then makes no collective call.
+    checks that against Bridge's gathered export. The source then makes no collective call. The check takes
+    one tensor of each kind, or every tensor if the bridge, a mapping or a hook has code that isn't Bridge's.
 
     Args:
         model_chunks: This rank's model, or its list of them, with or without Megatron's wrappers.

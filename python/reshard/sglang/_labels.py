@@ -76,7 +76,7 @@ def untag(info: dict[str, Any]) -> None:
     record = RECORD.get()
 
     def unpack(fields: dict[str, Any], label: str, step: str) -> Weights:
-        fields[label], found, _ = weights = weights_of(fields[label])
+        fields[label], found, *_ = weights = weights_of(fields[label])
         if found is not None:
             fields[step] = found
         if record is not None:

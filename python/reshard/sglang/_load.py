@@ -46,6 +46,7 @@ class Load:
         self._head = TiedHead.of(runner.model, runner.model_config, info, get_parallel().tp_group)
         self._is_foreseen = self.may_learn = True
         self.map: live.Map | None = None
+        self._code = live.LoadCode()
         self.shards: list[reshard.Shard] = []
         self._buffers: list[reshard.Shard] = []
         written = {name.rpartition(".")[0] for name, (count, _) in filled.items() if count}
@@ -109,7 +110,8 @@ class Load:
 
     def reload_and_learn(self, info: reshard.Info) -> None:
         """Each rank learns by itself, since a pipeline's stages get their calls one after the other."""
-        self.reload()
+        with self._code.noted():
+            self.reload()
         with self._writing():
             self.learn(info)
 
@@ -120,6 +122,7 @@ class Load:
             info,
             self._buffers,
             self._update,
+            self._code,
             self.reload,
             logger,
             of_all_ranks=lambda it: [it],

@@ -259,11 +259,13 @@ class Rank:
         return load.fits(info) and not is_renumbered
 
     def _ready(self, update: Update) -> tuple[Load, Follower, reshard.Info]:
-        if not (self._load and self._follower and self._staged and _is(self._staged, update)):
+        load, follower, staged = self._load, self._follower, self._staged
+        # A write in place uses the staging up, and another process may have asked for that write.
+        if not (load and follower and staged and _is(staged, update) and follower.has(update.version)):
             raise reshard.Conflict(f"version {update.version} isn't staged")
         self._check_writable()
-        self._served.refuse_void(self._staged)
-        return self._load, self._follower, self._staged
+        self._served.refuse_void(staged)
+        return load, follower, staged
 
     def _check_writable(self) -> None:
         updater = self._scheduler.weight_updater

@@ -24,6 +24,7 @@ from reshard._engines.drafts import stand_in
 from reshard._torch.streams.slices import Reads, rehearsal, written_by
 
 from ._packed_scales import unpack, unpacked
+from ._transposed import turn_back
 
 aten = torch.ops.aten
 
@@ -59,6 +60,7 @@ def updating(runner: Any) -> Iterator[None]:
     """One of SGLang's own updates, for the block to `load` in."""
     runner.weight_updater.begin_weight_update()
     try:
+        turn_back(runner.model)
         with unpacked(runner.model):
             yield
     finally:
@@ -73,6 +75,7 @@ def rehearsing(runner: Any) -> Iterator[None]:
     """The same for tensors without values. The model stays as it was."""
     with _attributes_restored(runner.model), rehearsal(runner.model):
         runner.weight_updater.begin_weight_update()
+        turn_back(runner.model)
         unpack(runner.model)
         yield
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import functools
+import hashlib
 import os
 import sys
 import time
@@ -72,6 +73,9 @@ class Followed(serving.Followed):
     async def rename(self, scope: serving.Scope, name: str | None) -> None:
         await self.engine(scope).rename(name)
 
+    async def _identify(self, scope: serving.Scope) -> str:
+        return await self.engine(scope).id()
+
 
 class Replica:
     """A `serving.Engine` over all ranks of one server. No rank takes a step until all have done the last."""
@@ -89,7 +93,7 @@ class Replica:
 
     async def stage(self, update: serving.Update) -> int:
         start = time.monotonic()
-        while not self._ranks and self._is_starting() and time.monotonic() < start + WARM_UP_S:
+        while not self._ranks and await self._awaits_first_step() and time.monotonic() < start + WARM_UP_S:
             await asyncio.sleep(pause_after(start))
         self._ranks = self._ranks or sorted(await self._reports())
         with listening(len(self._ranks)) as (address, rung):
@@ -119,8 +123,10 @@ class Replica:
             await self._on_all_ranks("resume")
         return recomputed
 
-    def _is_starting(self) -> bool:
-        return bool(self._manager.server_status.name == "Starting")
+    async def _awaits_first_step(self) -> bool:
+        """A process that replaces a dead one warms up too, and can't while that one's load has the pause."""
+        is_starting = self._manager.server_status.name == "Starting"
+        return is_starting and all(it.is_foreign for it in await self.weights())
 
     async def _finish(self, deadline: Deadline) -> None:
         """Each question waits for a step."""
@@ -130,6 +136,9 @@ class Replica:
 
     async def loaded(self) -> serving.Loaded | None:
         return loaded_by_all(it.loaded for it in (await self._reports()).values())
+
+    async def id(self) -> str:
+        return hashlib.sha256(min(await self._reports()).encode()).hexdigest()[:32]
 
     async def weights(self) -> list[Weights]:
         return [weights_of(it.tag) for it in (await self._reports()).values()]

@@ -87,6 +87,11 @@ class Publisher(ClosingAfterCommits):
     After any failure, and to change the tensors' names, shapes or cuts, every rank makes a new one. Give
     `publish` a `step` that grows, so that ranks which heard of the failure one step apart meet again.
 
+    `names="checkpoint"` adds `config.json`, `generation_config.json` and any remote code, as they are at each
+    publish. A config that grows by over 512 bytes needs a new Publisher. `merge_lora` covers linear,
+    embedding and convolution layers, fused experts, DoRA and `modules_to_save`. A wrapper subclass, as in
+    float8 training, is published as its values, and a quantised one as the tensors inside it.
+
     Args:
         store: From `reshard.connect`.
         name: The model's name.

@@ -64,6 +64,10 @@ class _Attempt(NamedTuple):
 class Subscriber(Closing):
     """Fills a module or a dict of tensors with versions of a model. Calls from several threads take turns.
 
+    It keeps a private copy of its shards if it casts, loads through `load_state_dict`, or ties other weights
+    than the version does. A target that ties two weights refuses a version in which they differ. With
+    `mirror`, the first `stage` needs the tensors awake if the version has an adapter or other names.
+
     Args:
         store: From `reshard.connect`.
         model: The model's name. It needn't exist yet.
@@ -246,7 +250,7 @@ class Subscriber(Closing):
             self._target.preload(staged, deadline.left())
             checked = self._target.check_tensors(look, staged, deadline.left()) if applies else None
         except NotFound as error:
-            if not staged._native.moves_on(str(error)):
+            if not staged._native.moves_on(str(error), error.code):
                 raise
             staged.close()
             return None

@@ -122,6 +122,7 @@ def _check_an_engine(
             info,
             buffers,
             engine.load,
+            live.LoadCode(),
             lambda: None,
             log,
             of_all_ranks=lambda it: [it],

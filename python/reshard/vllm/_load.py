@@ -22,7 +22,7 @@ from reshard._engines.buffers import marks_of, unfamiliar
 from reshard._engines.drafts import DraftLoad
 from reshard._engines.follower import Follower
 from reshard._engines.forms import Form, ending, forms_of, quantisation_of, tensors_of
-from reshard._engines.live import LiveFollower, Map, learn
+from reshard._engines.live import LiveFollower, LoadCode, Map, learn
 from reshard._engines.staging import buffers_for
 from reshard._engines.ties import TiedHead
 from reshard._torch.quantising.served import check_loaded
@@ -37,6 +37,7 @@ from ._fit import check_reads, constants, head_from_embedding
 from ._log import logger
 from ._ranks import on_all_ranks
 from ._rehearsal import UNFORESEEABLE, reads_of
+from ._wrappers import unwrapped
 
 #: A rank keeps whole tensors only within this share of its host's memory, so that eight ranks leave half.
 WHOLE_SHARE = 1 / 16
@@ -62,6 +63,7 @@ class Load:
         proven: Whether a version has been loaded this way.
         map: What stands in for vLLM's reload, once it has been learned.
         may_learn: Whether a map is worth a try.
+        code: It must have noted the load that `learn` follows.
     """
 
     def __init__(
@@ -79,6 +81,7 @@ class Load:
         self._model, self._layout, self._tensors = model, info.layout, tensors_of(info)
         self._known, self._marks, self._config, self._device = known, marks_of(info), config, device
         self.map: Map | None = None
+        self.code = LoadCode()
         self.shards: list[reshard.Shard] = []
         self.streamed: set[str] = set()
         #: The names under which the model is given those.
@@ -249,11 +252,13 @@ class Load:
             info,
             self._buffers,
             load,
+            self.code,
             self.reload,
             logger,
             of_all_ranks=of_all_ranks,
             in_place=self._device.type == "cpu",
             ahead=ahead,
+            scratch=lambda: [view for view, _ in self._copies.pairs],
         )
         self.may_learn = self.map is not None or ahead is not None
         if self.map is not None and self.is_in_place:
@@ -283,9 +288,10 @@ class Load:
                 else:
                     yield name, tensor
 
-        with self._experts.expected():
-            loaded = self._model.load_weights(needed())  # type: ignore[operator]
-        taken = [name for it in offered for name in _offer(self._model, *it)]
+        with unwrapped(self._model):
+            with self._experts.expected():
+                loaded = self._model.load_weights(needed())  # type: ignore[operator]
+            taken = [name for it in offered for name in _offer(self._model, *it)]
         return None if loaded is None else {*loaded, *taken}
 
     def _stored(self, name: str) -> str:

@@ -37,6 +37,9 @@ class Followed(serving.Followed):
     async def rename(self, scope: serving.Scope, name: str | None) -> None:
         await self.engine(scope).rename(name)
 
+    async def _identify(self, scope: serving.Scope) -> str:
+        return await self.engine(scope).id()
+
 
 class Replica:
     """A `serving.Engine` over all the data-parallel engines of one server."""
@@ -87,6 +90,10 @@ class Replica:
 
     async def loaded(self) -> serving.Loaded | None:
         return loaded_by_all(await self._ask("reshard_loaded"))
+
+    async def id(self) -> str:
+        first: str = (await self._ask("reshard_engine"))[0]["engine"]
+        return first
 
     async def rename(self, name: str | None) -> None:
         await self._ask("reshard_rename", name)

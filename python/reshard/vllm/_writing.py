@@ -76,7 +76,7 @@ class Writing:
         would_learn = self._backoff.count_load() and load.may_learn and not self.was_disturbed
         self.was_disturbed = False
         self.torn = self.torn or not load.is_guarded
-        with load.reloading():
+        with load.code.noted() if would_learn else contextlib.nullcontext(), load.reloading():
             learns = load.begin(lambda: load.write(streamed), void, would_learn)
             self.torn = True
             with on_all_ranks() if learns else contextlib.nullcontext():

@@ -128,6 +128,31 @@ def test_a_fetch_moves_on_if_it_cannot_pull_what_its_arrays_lack(make_cluster, h
     assert reader.fetch(after=0, timeout=PATIENCE) == 2 and set(weights) == {2}
 
 
+def test_a_fetch_moves_on_each_time_that_its_pin_leaves_what_its_arrays_lack(make_cluster, monkeypatch):
+    cluster, store = start(make_cluster)
+    reader, weights = open_reader(cluster, False)
+    holders = strand(cluster, store, 1)
+    for host in holders:
+        host.stop()
+    publish(store, "m", 2)
+    apply = reshard.Staged.apply
+
+    def apply_without_the_stores(staged, timeout):
+        monkeypatch.setattr(reshard.Staged, "apply", apply)
+        for host in holders:
+            host.stop()
+        store.pin("m", 2, "prod", move=True, timeout=PATIENCE)
+        return apply(staged, timeout)
+
+    for _ in range(2):
+        cluster.up(holders)
+        store.pin("m", 1, "prod", move=True, timeout=PATIENCE)
+        assert reader.fetch("prod", timeout=PATIENCE) == 1
+        weights[:] = 0
+        monkeypatch.setattr(reshard.Staged, "apply", apply_without_the_stores)
+        assert reader.fetch("prod", timeout=PATIENCE) == 2 and set(weights) == {2}
+
+
 def test_a_watch_outlasts_a_lost_version_which_any_other_read_reports(make_cluster):
     cluster = make_cluster(["catalog", "store", "store"]).up()
     store = cluster.connect()

@@ -57,7 +57,8 @@ class ControlPlane:
             "kube-controller-manager",
             f"{common} --root-ca-file=api.crt --controllers={CONTROLLERS} --pvclaimbinder-sync-period=1s",
         )
-        start("kube-scheduler", common)
+        # The scheduler can miss the claim that a pod waits for, and would look again only after five minutes.
+        start("kube-scheduler", f"{common} --pod-max-in-unschedulable-pods-duration=1s")
 
     def _is_ready(self):
         try:

@@ -5,6 +5,8 @@ torch stands in for the compiled operations. vLLM's layers, loaders and processi
 
 import torch
 
+from reshard._engines.live.code import KNOWN
+
 FP8 = torch.float8_e4m3fn
 
 
@@ -58,3 +60,5 @@ class Worker:
 
 
 install()
+# These stand for vLLM's own code.
+KNOWN.add(__package__)

@@ -22,11 +22,14 @@ from vllm.model_executor.model_loader.weight_utils import default_weight_loader
 from vllm.model_executor.models import registry
 
 import reshard.vllm
+from reshard._engines.live.code import KNOWN
 from reshard._torch.device import flat as _flat
 from reshard._torch.device import workspace as _workspace
 from reshard.vllm._load import Load
 
 now = SimpleNamespace(engine=None, patches=[], stumbles=False)
+# These loaders stand for those of vLLM's other families.
+KNOWN.add(__package__)
 
 
 def awkwardly(model, weights, load):

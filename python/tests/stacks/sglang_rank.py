@@ -12,13 +12,28 @@ import reshard
 from reshard._engines import live
 from reshard._engines.errand import Errand
 from reshard._engines.fingerprint import fingerprint_of
+from reshard._engines.live.code import KNOWN
 from reshard._engines.live.reachable import reachable
 from reshard.serving import Update
 
 from . import loaders
 
 now = SimpleNamespace(rank=None, model=None, learning=None, addresses=None, draft=None)
-_engine = functools.cache(loaders.Sglang)
+# Its stand-ins run in a load, for SGLang's own code.
+KNOWN.add(__package__)
+
+
+@functools.cache
+def _engine() -> loaders.Sglang:
+    """With the hook that a server's plugin gives it."""
+    made = loaders.Sglang()
+    from sglang.srt.plugins.hook_registry import HookRegistry, HookType
+
+    from reshard.sglang import _transposed
+
+    HookRegistry.register(_transposed.PROCESSING, _transposed.keep, HookType.AROUND)
+    HookRegistry.apply_hooks()
+    return made
 
 
 def _cold_start(folder: Path, is_draft: bool = False) -> SimpleNamespace:
@@ -92,6 +107,11 @@ def stage(model: str, version: int) -> list:
 
     Errand(steps()).finish()
     return fields
+
+
+def check_ready(fields: list) -> None:
+    """As the step before the load does, whose failure leaves the replica its version."""
+    now.rank._ready(Update(*fields))
 
 
 def load(fields: list) -> None:

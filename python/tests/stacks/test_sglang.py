@@ -20,6 +20,7 @@ from starlette.testclient import TestClient
 from test_following import until
 
 import reshard
+from reshard._engines.least_step import Weights
 from reshard.sglang import _openai, _pauses, _rank
 from reshard.sglang._calls import ReshardCall
 from reshard.sglang._serving import Replica
@@ -74,8 +75,8 @@ def refusal(follower, version: int) -> str:
     return errors[-1]
 
 
-def refuses_each_misfit(store, model, follower) -> None:
-    for changes, named in MISFITS.values():
+def refuses_each_misfit(store, model, follower, but: str = "") -> None:
+    for changes, named in (it for name, it in MISFITS.items() if name != but):
         assert named in refusal(follower, publish_changed(store, model, llama(2).state_dict(), changes))
 
 
@@ -103,9 +104,12 @@ def test_an_engine_that_has_never_had_weights_is_unready_and_refuses_what_doesnt
     """This comes first, since a load tells the engine what its tensors are."""
     for path in ("health", "health_generate", "ready"):
         assert requests.get(f"{server.url}/{path}").json()["message"] == "no follower has called yet"
+    before, follower = server.checksums(), store.follow(model, server.url)
+    refuses_each_misfit(store, model, follower, but="an untied head")
+    assert server.checksums() == before
     # This one is refused only after its read, so the engine first loads the noise that it learns from.
-    untied = publish_changed(store, model, llama(2).state_dict(), MISFITS["an untied head"][0])
-    follower = store.follow(model, server.url)
+    # Its weights are others than the misfits', so that it can't hide a write of theirs.
+    untied = publish_changed(store, model, llama(3).state_dict(), MISFITS["an untied head"][0])
     assert "are tied" in refusal(follower, untied)
     before = server.checksums()
     refuses_each_misfit(store, model, follower)
@@ -353,6 +357,15 @@ def test_all_questions_that_come_during_a_step_go_in_one_message():
         return [it.args[0].note for it in replica._schedulers.call_args_list]
 
     assert asyncio.run(ask()) == ["a note"]
+
+
+@pytest.mark.parametrize(("tag", "waits"), [("default", True), (Weights("7").tag(), False)])
+def test_only_a_first_version_waits_for_a_warm_up(tag, waits):
+    (manager := mock.MagicMock()).server_status.name = "Starting"
+    with mock.patch("reshard.sglang._serving.get_parallel"):
+        replica = Replica(manager)
+    replica._reports = mock.AsyncMock(return_value={"a rank": SimpleNamespace(tag=tag)})
+    assert asyncio.run(replica._awaits_first_step()) == waits
 
 
 def test_the_engine_serves_while_staging_waits_for_the_cluster(server, cluster, store, model, publish):

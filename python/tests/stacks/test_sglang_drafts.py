@@ -70,8 +70,9 @@ def test_a_drafts_copy_of_a_frozen_embedding_stays(engine):
     assert engine.wrong() == []
 
 
-def test_a_draft_in_fp8_equals_a_cold_start(run, store, model, tmp_path):
-    with drafted.quantising(store, model, tmp_path, "fp8-block") as step:
+@pytest.mark.parametrize("preset", ["fp8-block", "fp8-channel"])
+def test_a_draft_in_fp8_equals_a_cold_start(run, store, model, tmp_path, preset):
+    with drafted.quantising(store, model, tmp_path, preset) as step:
         run(rank.boot, start := step()[1], False, {"folder": start})
         for _ in range(2):
             version, export = step()

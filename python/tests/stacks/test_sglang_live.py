@@ -29,6 +29,7 @@ CASES = {
     "absorbed attention": (deepseek, None),
     "a state space": (falcon_h1, None),
     "FP8 blocks": (deepseek, "fp8-block"),
+    "FP8 rows": (qwen3, "fp8-channel"),
 }
 
 
@@ -134,6 +135,14 @@ def test_the_engines_own_update_voids_the_map_and_what_is_staged_through_it(run,
     engine.step()
     nudge(trainer, by=0.1)
     assert engine.step() != "reload" and engine.is_exact()
+
+
+def test_a_version_that_another_process_has_written_is_refused_before_a_second_write(run, following):
+    engine = following(llama(0).bfloat16())
+    run(rank.check_ready, staged := engine.stage())
+    run(rank.load, staged)
+    with pytest.raises(reshard.Conflict, match="isn't staged"):
+        run(rank.check_ready, staged)
 
 
 def test_a_map_is_learned_again_after_the_loader_has_decided_otherwise(run, store, model, tmp_path):

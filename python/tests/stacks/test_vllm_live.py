@@ -1,5 +1,6 @@
 """After any updates through a map, all that vLLM's model can reach equals a cold start's."""
 
+import own_model
 import pytest
 import torch
 
@@ -27,6 +28,12 @@ CASES = {
     "a state space": (falcon_h1, None, {}, {"mamba.A_log"}),
     "a pipeline": (experts, None, {"tensor_parallel_size": 1, "pipeline_parallel_size": 2}, set()),
     "slots for adapters": (dense, None, {"enable_lora": True, "mode": "auto"}, set()),
+    "slots under other names": (
+        lambda it: deepseek(it, first_k_dense_replace=2),
+        None,
+        {"enable_lora": True, "mode": "auto"},
+        set(),
+    ),
     "FP8 rows": (dense, "fp8-channel", {}, set()),
     "FP8 blocks": (deepseek, "fp8-block", {}, None),
     "FP8 online": (dense, None, {"quantization": "mxfp8", "mode": "auto"}, LINEAR),
@@ -211,11 +218,20 @@ def test_an_update_that_changes_nothing_mends_all_that_other_code_has_written(ra
     assert step(version) == [] and "reload" not in ways(ranks)
 
 
-@pytest.mark.parametrize(("loader", "way"), [(live_rank.dropping, "reload"), (None, "in place")])
-def test_a_cache_that_is_made_after_the_first_update_is_left_to_the_loader(ranks, following, loader, way):
+@pytest.mark.parametrize(
+    ("cache", "loader", "way"),
+    [
+        (live_rank.cache, live_rank.dropping, "reload"),
+        (own_model.forward, own_model.load_weights, "reload"),
+        (live_rank.cache, None, "in place"),
+    ],
+)
+def test_a_cache_that_is_made_after_the_first_update_is_left_to_the_loader(
+    ranks, following, cache, loader, way
+):
     step = following(trainer := llama(0), loader=loader)
     for _ in range(3):
-        assert all(ranks.run(live_rank.cache)) or loader is None
+        assert all(ranks.run(cache)) or loader is None
         nudge(trainer, by=0.1)
         step(compares=False)
     assert ways(ranks) == [way] * 2

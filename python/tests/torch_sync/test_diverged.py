@@ -121,6 +121,41 @@ def test_an_infinity_is_judged_by_the_version_that_is_newest_at_the_publish(stor
 
 
 @pytest.mark.parametrize("delta", [True, False])
+@pytest.mark.parametrize("undo", ["revert", "remove"])
+@pytest.mark.parametrize(("value", "fault"), [(math.nan, "NaN"), (math.inf, "infinite")])
+def test_what_was_rolled_back_is_not_old(cluster, model, place, delta, undo, value, fault):
+    diverged = weights(0)
+    diverged["b"][0, 0] = value
+    with reshard.connect(cluster.url, delta=delta) as store:
+        store.configure(model, retain=9)
+        for source in (weights(0), diverged):
+            Publisher(store, model, source, allow_nonfinite=True).publish().wait()
+        publisher = Publisher(store, model, {name: place(it) for name, it in diverged.items()})
+        if fault == "infinite" or (delta and place is not torch.clone):
+            publisher.publish().wait()
+        if undo == "revert":
+            store.revert(model, 1)
+        else:
+            for version in store.versions(model)[1:]:
+                store.remove(model, version)
+        versions = store.versions(model)
+        assert_refused(publisher, "b", fault)
+        assert store.versions(model) == versions
+
+
+def test_a_mask_passes_after_a_revert(store, model, place):
+    source = {name: place(it) for name, it in weights(0).items()}
+    publisher = Publisher(store, model, source)
+    for step in range(4):
+        source["a"].copy_(place(weights(0)["a"].index_fill(0, torch.tensor(step), 1)))
+        if step == 2:
+            store.revert(model, 1)
+        publisher.publish().wait()
+        for name, it in source.items():
+            assert store.get(model, name).tobytes() == it.cpu().view(torch.uint8).numpy().tobytes()
+
+
+@pytest.mark.parametrize("delta", [True, False])
 @pytest.mark.parametrize("size", [10, 900], ids=["a small one", "most of the extent"])
 def test_only_a_new_tensor_may_bring_infinities_to_a_new_layout(cluster, model, place, delta, size):
     def source(seed: int, value: float) -> dict[str, torch.Tensor]:

@@ -185,8 +185,10 @@ def test_a_llama_whose_scales_sglang_would_drop_is_exported_plain(store, model, 
 def test_a_dict_with_towers_needs_a_config_that_lists_them(store, model):
     trainer = every_family.tiny("qwen3_vl")
     source, files = dict(trainer.named_parameters()), {"config.json": trainer.config.to_json_string()}
-    with pytest.raises(InvalidArgument, match=r"model\.visual\.blocks.* lists the towers"):
-        Publisher(store, model, source, quantize="fp8-block", files=files)
+    one_tower = {name: it for name, it in source.items() if "deepstack" not in name}
+    for tensors in (source, one_tower):
+        with pytest.raises(InvalidArgument, match=r"model\.visual\.blocks.* lists the towers"):
+            Publisher(store, model, tensors, quantize="fp8-block", files=files)
     text = {name: it for name, it in source.items() if "visual" not in name}
     listing = PRESETS["fp8-block"] | {"modules_to_not_convert": ["visual"]}
     for tensors, quantize in ((source, listing), (text, "fp8-block")):

@@ -18,7 +18,7 @@ use super::{
     put::{Link, Offer},
     rank::Rank,
     sealed::Sealed,
-    waiting::Waiting,
+    waiting::{Clock, Waiting},
 };
 
 /// A version with fewer extents than this commits too soon for an early report to gain anything.
@@ -88,23 +88,24 @@ impl Extent {
     /// Stores an extent that no version needs, so it waits for no store to come back or to make room.
     pub async fn store_as_parent(&self) -> Result<Parent> {
         let (mut takers, durability) = (Takers::default(), self.rank().outlook.lock().durability);
-        if self.round(&mut takers, durability, PATIENCE).await.is_err() {
-            self.round(&mut takers, durability, 2 * PATIENCE).await.map_err(|it| it.error())?;
+        let clock = &mut Clock::new();
+        if self.round(&mut takers, durability, PATIENCE, clock).await.is_err() {
+            self.round(&mut takers, durability, 2 * PATIENCE, clock).await.map_err(|it| it.error())?;
         }
         Ok(self.as_parent(&takers))
     }
 
     /// Adds stores to `takers` until they are enough.
     pub async fn store(&self, mut takers: Takers, durability: Durability) -> Result<Takers> {
-        let (began, mut waiting) = (Instant::now(), Waiting::default());
+        let (mut clock, mut waiting) = (Clock::new(), Waiting::default());
         for round in 0.. {
             let patience = PATIENCE * (1 + round.min(MAX_PATIENT_ROUNDS));
-            let Err(shortfall) = self.round(&mut takers, durability, patience).await else {
+            let Err(shortfall) = self.round(&mut takers, durability, patience, &mut clock).await else {
                 break;
             };
             let error = shortfall.error();
             let copies = self.note_copies(shortfall.holders.len());
-            let elapsed = began.elapsed();
+            let elapsed = clock.elapsed();
             let make_room = || self.ask_for_room(durability, copies, &shortfall);
             if !waiting.goes_on(&shortfall, elapsed)
                 && !Box::pin(waiting.goes_on_for_leases(&shortfall, elapsed, make_room())).await
@@ -151,6 +152,7 @@ impl Extent {
         takers: &mut Takers,
         durability: Durability,
         patience: Duration,
+        clock: &mut Clock,
     ) -> Result<(), Shortfall> {
         let (offer, outlook) = (&self.offer, &self.rank().outlook);
         let (parent, delta_len) =
@@ -160,20 +162,20 @@ impl Extent {
         // Dropping these cancels them.
         let (mut puts, mut event) = (FuturesUnordered::new(), Event::Begun);
         loop {
-            let (actions, mut wake_at) =
-                (round.handle(Instant::now(), &mut outlook.lock(), event), Instant::now());
+            let now = Instant::now();
+            let (actions, mut wake_at) = (round.handle(now, &mut outlook.lock(), event), now);
             for action in actions {
                 match action {
                     Action::Offer(store, role) => {
                         let put = async move {
                             let result = offer.put(&store, role, durability, patience).await;
-                            Event::Answered(store, role, result)
+                            (now, store, role, result)
                         };
                         puts.push(put.boxed());
                     }
                     Action::OfferOnChain(store, late_after) => {
                         let put = offer.put_on_chain(store.clone(), durability, patience, late_after);
-                        puts.push(put.map(|result| Event::Answered(store, Role::Holder, result)).boxed());
+                        puts.push(put.map(move |result| (now, store, Role::Holder, result)).boxed());
                     }
                     Action::NoteFirstCopy(store, is_delta) => self.report_first_copy(store, is_delta),
                     Action::WakeAt(at) => wake_at = at,
@@ -181,8 +183,11 @@ impl Extent {
                     Action::Failed(shortfall) => return Err(shortfall),
                 }
             }
-            let answer = timeout_at(wake_at, puts.next()).await;
-            event = answer.map_or(Event::Woken, |answer| answer.expect("a round waits only for its offers"));
+            event = timeout_at(wake_at, puts.next()).await.map_or(Event::Woken, |answer| {
+                let (began, store, role, result) = answer.expect("a round waits only for its offers");
+                clock.note_put(began, patience, result.as_ref().err());
+                Event::Answered(store, role, result)
+            });
         }
     }
 

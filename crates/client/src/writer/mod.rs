@@ -12,6 +12,7 @@ mod fate;
 mod fill;
 mod inbox;
 mod memory;
+mod newest;
 mod options;
 mod packed;
 mod progress;
@@ -34,7 +35,7 @@ pub use commit::Commit;
 use commit::Launch;
 use fate::Outcome;
 use fill::Fill;
-use futures::future::OptionFuture;
+use futures::{FutureExt, future::OptionFuture};
 use inbox::{Copied, Job, Unbegun, Vacancy, ms};
 pub use memory::{
     Compared, Inlet, RankLayout, WholeBytes, WriterMemory,
@@ -164,8 +165,14 @@ impl<Memory: WriterMemory> Writer<Memory> {
         let start_fill = Box::new(move |extents, purpose| {
             Fill::start(&filling.0, &filling.1, extents, purpose, filling.2.clone())
         });
+        let asking = (rank.clone(), launch.model.clone());
+        let ask_newest = Box::new(move || {
+            let (rank, model) = asking.clone();
+            async move { newest::ask(&rank, &model).await }.boxed()
+        });
         let habits = Habits { deltas: store.session().delta, screens: false };
-        let snapshot = Snapshot::new(memory, rank.layout.extents_of(rank.rank), habits, start_fill);
+        let snapshot =
+            Snapshot::new(memory, rank.layout.extents_of(rank.rank), habits, (start_fill, ask_newest));
         let has_launch = options.launch.is_some();
         Ok(Self {
             launch,
@@ -207,7 +214,7 @@ impl<Memory: WriterMemory> Writer<Memory> {
     ///
     /// The copy blocks this thread. Uploads begin meanwhile on the runtime's other threads. A writer's first
     /// publish may also wait, for half of `timeout` at most, until it has read the version to compare the arrays with.
-    /// To judge an infinity, it may wait for the other half.
+    /// To judge an infinity, any publish asks the catalog for the newest version, and may wait for the other half.
     pub async fn publish(
         &mut self,
         arrays: &Memory::Arrays<'_>,

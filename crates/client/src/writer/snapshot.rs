@@ -7,15 +7,16 @@ use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use futures::FutureExt;
+use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use reshard_base::{Error, Result};
-use reshard_plan::{Checksums, ReplicaSums, Update, Updated};
+use reshard_plan::{Checksums, NonFinite, ReplicaSums, Update, Updated};
 use reshard_wire::Footprint;
 
 use super::{
     fill::{Fill, Filled, Purpose, Sluice},
     memory::{Compared, WriterMemory},
+    newest::HasBytes,
     packed::{Difference, Packed},
 };
 
@@ -52,6 +53,16 @@ pub(super) struct Habits {
 /// Starts to fill these extents from the model's newest version, if there is one.
 pub(super) type StartFill = Box<dyn Fn(Vec<u32>, Purpose) -> Option<Fill> + Send + Sync>;
 
+/// Asks for the model's newest version, if there is one.
+pub(super) type AskNewest = Box<dyn Fn() -> BoxFuture<'static, Result<Option<HasBytes>>> + Send + Sync>;
+
+/// An extent that has a weight which isn't finite.
+struct Suspect {
+    packed: Packed,
+    /// The checksums of the old bytes, if those had all such weights too.
+    excused_by: Option<Checksums>,
+}
+
 /// A rank's one copy of its boxes. Each publish is compared with it, and brings it up to date.
 pub(super) struct Snapshot<Memory> {
     memory: Memory,
@@ -63,15 +74,21 @@ pub(super) struct Snapshot<Memory> {
     with_gaps: BTreeSet<u32>,
     fill: Option<Fill>,
     start_fill: StartFill,
-    /// While it is `Some`, it takes the extents that have an infinity and had no old bytes, which aren't handed on.
-    unjudged: Option<Mutex<BTreeSet<u32>>>,
+    ask_newest: AskNewest,
+    /// While it is `Some`, it takes the suspects, which aren't handed on.
+    unjudged: Option<Mutex<Vec<Suspect>>>,
 }
 
 impl<Memory: WriterMemory> Snapshot<Memory> {
-    pub fn new(memory: Memory, extents: Range<u32>, habits: Habits, start_fill: StartFill) -> Self {
+    pub fn new(
+        memory: Memory,
+        extents: Range<u32>,
+        habits: Habits,
+        (start_fill, ask_newest): (StartFill, AskNewest),
+    ) -> Self {
         let fill = habits.deltas.then(|| start_fill(extents.clone().collect(), Purpose::Deltas)).flatten();
         let (sums, with_gaps) = Default::default();
-        Self { memory, extents, habits, sums, with_gaps, fill, start_fill, unjudged: None }
+        Self { memory, extents, habits, sums, with_gaps, fill, start_fill, ask_newest, unjudged: None }
     }
 
     /// Refuses arrays that don't fit their shards.
@@ -81,10 +98,7 @@ impl<Memory: WriterMemory> Snapshot<Memory> {
 
     /// Makes the snapshot equal to the arrays, and hands each extent to `ready` as soon as it is.
     ///
-    /// Only the newest version can tell whether an infinity is new. So an extent that has one, and lacked some old bytes,
-    /// is filled and compared again. One that can't be filled isn't handed on: see [`Self::ensure_judged`].
-    ///
-    /// Each of the two fills gets an `impatience` of its own.
+    /// The fill for deltas gets one `impatience`, and [judging](Self::judge) another.
     pub async fn update<Impatience: Future>(
         &mut self,
         arrays: &Memory::Arrays<'_>,
@@ -96,22 +110,41 @@ impl<Memory: WriterMemory> Snapshot<Memory> {
         let all = self.extents.clone().collect();
         let unfilled = self.compare_as_filled(arrays, all, first.as_mut(), &mut sluice).await?;
         self.compare(arrays, unfilled, &|packed| sluice.pass(packed))?;
-        let unjudged = self.unjudged.take().unwrap_or_default().into_inner();
-        if !unjudged.is_empty() {
-            self.sums.retain(|index, _| !unjudged.contains(index));
-            self.fill = (self.start_fill)(Vec::from_iter(unjudged.clone()), Purpose::Judging);
-            if self.fill.is_some() {
-                let mut late =
-                    self.compare_as_filled(arrays, unjudged, pin!(impatience()), &mut sluice).await?;
-                late.retain(|index| self.sums.contains_key(index));
-                self.compare(arrays, late, &|packed| sluice.pass(packed))?;
-            } else {
-                // A first version may have any infinity.
-                self.compare(arrays, unjudged, &|packed| sluice.pass(packed))?;
-            }
+        let suspects = self.unjudged.take().unwrap_or_default().into_inner();
+        if !suspects.is_empty() {
+            self.judge(arrays, suspects, pin!(impatience()), &mut sluice).await?;
         }
         sluice.drain(first).await;
         self.memory.replica_sums(arrays)
+    }
+
+    /// An infinity is old only if the model's newest version has it. So a suspect whose old bytes weren't that version's
+    /// is filled from there, and compared again. One that can't be isn't handed on: see [`Self::ensure_judged`].
+    async fn judge(
+        &mut self,
+        arrays: &Memory::Arrays<'_>,
+        suspects: Vec<Suspect>,
+        mut impatience: Pin<&mut impl Future>,
+        sluice: &mut Sluice<impl Fn(Packed) + Sync>,
+    ) -> Result<()> {
+        let indices = suspects.iter().map(|suspect| suspect.packed.index);
+        let mut sums = BTreeMap::from_iter(indices.filter_map(|index| self.sums.remove_entry(&index)));
+        let newest = tokio::select! {
+            biased;
+            newest = (self.ask_newest)() => newest?,
+            _ = &mut impatience => return Ok(()),
+        };
+        for Suspect { packed, excused_by } in suspects {
+            // A first version may have any infinity.
+            if newest.as_ref().is_none_or(|has| excused_by.is_some_and(|old| has(packed.index, old))) {
+                self.sums.extend(sums.remove_entry(&packed.index));
+                sluice.pass(packed);
+            }
+        }
+        self.fill = (self.start_fill)(sums.keys().copied().collect(), Purpose::Judging);
+        let mut late = self.compare_as_filled(arrays, sums.into_keys().collect(), impatience, sluice).await?;
+        late.retain(|index| self.sums.contains_key(index));
+        self.compare(arrays, late, &|packed| sluice.pass(packed)).map(drop)
     }
 
     /// Fails if the last update has kept back an infinity that it couldn't judge.
@@ -194,14 +227,14 @@ impl<Memory: WriterMemory> Snapshot<Memory> {
                 Update { has_old, wants_delta: has_bytes && (deltas || self.unjudged.is_none()), screens };
             self.memory.compare(arrays, &extents, update, &|compared| {
                 let before = sums.lock().insert(compared.index, compared.updated.sums.clone());
-                if let Some(unjudged) =
-                    self.unjudged.as_ref().filter(|_| compared.updated.has_unjudged_infinity)
-                {
-                    unjudged.lock().insert(compared.index);
-                    return;
-                }
+                let non_finite = compared.updated.non_finite;
+                let excused_by = (non_finite == NonFinite::Old).then(|| before.clone()).flatten();
                 let packed = Packed::new(compared, before, deltas);
                 count.fetch_add(matches!(packed.difference, Difference::Delta { .. }).into(), Relaxed);
+                if let Some(unjudged) = self.unjudged.as_ref().filter(|_| non_finite != NonFinite::Absent) {
+                    let excused_by = excused_by.filter(|_| packed.difference != Difference::Unknown);
+                    return unjudged.lock().push(Suspect { packed, excused_by });
+                }
                 ready(packed);
             })?;
             self.sums.extend(sums.into_inner());
@@ -253,7 +286,7 @@ mod tests {
             let (sums, old_sums, delta) =
                 (sums_of(new), vec![old.into()], update.wants_delta.then(|| Summed::new(vec![old, new])));
             let updated =
-                Updated { sums, delta, old_sums, lanes: 1, changed: None, has_unjudged_infinity: false };
+                Updated { sums, delta, old_sums, lanes: 1, changed: None, non_finite: NonFinite::Absent };
             ready(Compared {
                 index: extents[0],
                 updated,
@@ -273,7 +306,12 @@ mod tests {
     }
 
     fn snapshot(deltas: bool) -> Snapshot<Byte> {
-        Snapshot::new(Byte(0), 0..1, Habits { deltas, screens: false }, Box::new(|_, _| None))
+        Snapshot::new(
+            Byte(0),
+            0..1,
+            Habits { deltas, screens: false },
+            (Box::new(|_, _| None), Box::new(|| unreachable!("these tests screen nothing"))),
+        )
     }
 
     fn update(

@@ -7,9 +7,38 @@ use reshard_base::{
     timing::{STORE_LOST_AFTER, STORES_UNREACHABLE_FOR},
 };
 use reshard_transfer::put::Shortfall;
+use tokio::time::Instant;
 
 /// How long it waits for full stores to free something, once only that can help.
 const FULL_FOR: Duration = Duration::from_secs(5);
+
+/// How long an extent has waited. The time in which a store was taking it doesn't count, however slow the link is.
+pub(super) struct Clock {
+    began: Instant,
+    /// How long stores have been at work, and until when.
+    worked: Duration,
+    worked_until: Instant,
+}
+
+impl Clock {
+    pub fn new() -> Self {
+        Self { began: Instant::now(), worked: Duration::ZERO, worked_until: Instant::now() }
+    }
+
+    pub fn elapsed(&self) -> Duration {
+        self.began.elapsed().saturating_sub(self.worked)
+    }
+
+    /// Notes a put that has just ended. A silence of `patience` ends one, so its store was at work until that long ago.
+    /// The rest counts, so that no store can keep the extent for ever. So does all of a put that was refused for good.
+    pub fn note_put(&mut self, began: Instant, patience: Duration, error: Option<&Error>) {
+        let from = began.max(self.worked_until);
+        let worked = from.elapsed().saturating_sub(patience);
+        if !worked.is_zero() && error.is_none_or(Error::is_transient) {
+            (self.worked, self.worked_until) = (self.worked + worked, from + worked);
+        }
+    }
+}
 
 /// One extent's wait.
 #[derive(Default)]
@@ -21,7 +50,7 @@ pub(super) struct Waiting {
 }
 
 impl Waiting {
-    /// Whether to try again after a round that ended `elapsed` after the first began.
+    /// Whether to try again after a round at whose end the [`Clock`] gave `elapsed`.
     pub fn goes_on(&mut self, shortfall: &Shortfall, elapsed: Duration) -> bool {
         // Without a refusal there may just be too few stores, and another may yet register.
         let none_refused = shortfall.failures.iter().all(|(_, error)| error.is_transient());
@@ -110,6 +139,25 @@ mod tests {
         let mut waiting = Waiting::default();
         assert!(waiting.goes_on(&shortfall(&[("b", Unavailable)]), Duration::from_secs(9)));
         assert_eq!(gives_up(&mut waiting, 10, &[("b", Full)]).await, Some(15));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_silence_and_refusals_count_as_waiting() {
+        let (mut clock, began, seconds) = (Clock::new(), Instant::now(), Duration::from_secs);
+        let mut waited = Vec::new();
+        // Each put begins and ends at these seconds, with a patience of 2.
+        for (begins, ends, error) in [
+            (0, 2, Some(Unavailable)),
+            (0, 100, None),
+            (50, 200, Some(Unavailable)),
+            (200, 210, Some(Full)),
+            (220, 300, Some(Unavailable)),
+        ] {
+            tokio::time::sleep_until(began + seconds(ends)).await;
+            clock.note_put(began + seconds(begins), seconds(2), error.map(|it| Error::new(it, "")).as_ref());
+            waited.push(clock.elapsed().as_secs());
+        }
+        assert_eq!(waited, [2, 2, 2, 12, 24]);
     }
 
     #[test]

@@ -31,6 +31,10 @@ impl Strikes {
         (count(to) + others.map(count).min().unwrap_or(0)) / STRIKES_PER_RANK
     }
 
+    pub fn has_any(&self, to: NodeId) -> bool {
+        self.0.range((to, NodeId(0))..=(to, NodeId(u64::MAX))).next().is_some()
+    }
+
     /// When the store last failed, if it has failed too often for chance.
     pub fn last_of_several(&self, to: NodeId) -> Option<Time> {
         let own = self.0.range((to, NodeId(0))..=(to, NodeId(u64::MAX)));

@@ -44,6 +44,8 @@ struct Candidate {
 #[derive(Debug, Default)]
 struct Round {
     began: Time,
+    /// When the stores began to read. That was in an earlier round, if this one has overtaken that.
+    reading_since: Time,
     /// Whether anything waited for it when it began.
     is_awaited: bool,
     awaited: BTreeMap<Ticket, NodeId>,
@@ -125,7 +127,8 @@ impl Saver {
         {
             self.dates.update(step.now, model, true);
             self.answered = self.round.fully_answered();
-            self.round = self.start_round(step, nodes, name, &open, is_awaited);
+            let reading_since = if is_overtaken { self.round.reading_since } else { step.now };
+            self.round = Round { reading_since, ..self.start_round(step, nodes, name, &open, is_awaited) };
         }
     }
 
@@ -164,7 +167,7 @@ impl Saver {
         round
     }
 
-    /// Gives the round's time, if this is its last answer.
+    /// Gives the time of the reading, if this is the round's last answer.
     pub fn note_answer(
         &mut self,
         now: Time,
@@ -199,7 +202,7 @@ impl Saver {
             }
         }
         failed.into_iter().for_each(|extent| _ = round.denials.entry(extent).or_default().insert(store));
-        (belongs && round.awaited.is_empty()).then(|| now.saturating_sub(round.began))
+        (belongs && round.awaited.is_empty()).then(|| now.saturating_sub(round.reading_since))
     }
 
     /// Saves the versions that every holder has passed, unless one is known to have lost a copy since.
@@ -244,13 +247,14 @@ impl Saver {
         }
     }
 
-    /// How long the round that runs has taken, as far as that says how fast the disks are. A few stores that are late
+    /// How long the stores have been reading, as far as that says how fast the disks are. A few stores that are late
     /// slow nobody until the trail `is_in_reserve`, and silent ones never do.
     pub fn reading_for(&self, step: &Step, nodes: &Nodes, is_in_reserve: bool) -> Option<Duration> {
-        let Round { began, awaited, answers, .. } = &self.round;
+        let Round { reading_since, awaited, answers, .. } = &self.round;
         let counts = (is_in_reserve || *answers < awaited.len())
             && awaited.values().all(|id| nodes.is_storing(step, *id));
-        (!awaited.is_empty()).then(|| if counts { step.now.saturating_sub(*began) } else { Duration::ZERO })
+        (!awaited.is_empty())
+            .then(|| if counts { step.now.saturating_sub(*reading_since) } else { Duration::ZERO })
     }
 
     /// A round outlasts its versions, so that no store gets a second pass while it is busy with one.

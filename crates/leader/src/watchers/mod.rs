@@ -14,7 +14,7 @@ use super::{
 use reshard_base::{metered::Metered, multimap::MultiMap};
 use reshard_catalog::NewGroup;
 use reshard_wire::{
-    PublishId, Time,
+    Manifest, PublishId, Time,
     limits::{check_name, check_pin},
     message::{Announcement, CatalogRequest, Cursor, Wait, WaitEnd},
 };
@@ -48,6 +48,8 @@ struct Batches {
     made: Option<Time>,
     /// The most hosts that have waited at once. Those that have just been answered are away for a moment.
     watchers: usize,
+    /// What a host lacks of them, by how many extents it has been told. Hosts come back for that one by one.
+    lacking: BTreeMap<usize, Manifest>,
 }
 
 /// A [`Cursor`], as a key.
@@ -251,6 +253,7 @@ impl Watchers {
         batches.watchers = batches.watchers.max(waiting.watchers);
         if batches.is_next_due(step.now, open, sealed) {
             (batches.extents, batches.made) = (open.arrivals.len(), Some(step.now));
+            batches.lacking.clear();
         }
         let (cursor, mut answers) =
             (Cursor { term: self.term, publish, count: batches.extents as u32 }, Vec::new());
@@ -260,7 +263,8 @@ impl Watchers {
                 let new = open.arrivals[told..batches.extents]
                     .iter()
                     .map(|(index, _)| (*index, open.extents[index]));
-                let news = Announcement { cursor, layout: sealed.layout, manifest: catalog.manifest(new) };
+                let manifest = batches.lacking.entry(told).or_insert_with(|| catalog.manifest(new)).clone();
+                let news = Announcement { cursor, layout: sealed.layout, manifest };
                 answers.extend(calls.iter().map(|call| (*call, WaitEnd::Announced(news.clone()))));
             }
         }

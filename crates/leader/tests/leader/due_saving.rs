@@ -175,6 +175,21 @@ fn a_wait_overtakes_a_pass_that_nobody_waited_for_and_adds_no_later_version_to_i
 }
 
 #[test]
+fn a_pass_that_is_overtaken_goes_on_slowing_the_trainer() {
+    let mut rig = Rig::past_its_start();
+    (0..10).for_each(|_| _ = rig.commit());
+    rig.idle(30);
+    rig.wait_for(5);
+    assert_eq!(rig.passes_of(1), [8, 8]);
+    // Twelve versions may come during a pass, so these two are 2.5 s apart.
+    let [_, call] = [(); 2].map(|()| rig.commit());
+    rig.idle(2);
+    assert_eq!(rig.reply(call), None);
+    rig.idle(2);
+    assert!(rig.reply(call).unwrap().is_ok());
+}
+
+#[test]
 fn a_trainer_that_outruns_the_disks_is_slowed_evenly_and_told_why() {
     // A pass takes 120 ticks, and the trainer could publish at every third.
     let (mut rig, mut waits) = (Rig::past_its_start(), Vec::new());

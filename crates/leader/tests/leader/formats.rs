@@ -1,5 +1,5 @@
 //! The committed bytes of the catalog's entries and snapshot must keep their meaning. If a test here fails, a
-//! stored format has changed: see `docs/reference/formats.md`.
+//! stored format has changed: see `crates/FORMATS.md`.
 
 use std::{fs, path::PathBuf};
 

@@ -4,6 +4,7 @@ use reshard_base::{
     Error,
     ErrorKind::{Conflict, Denied},
     NodeId,
+    metered::entries_scanned,
 };
 use reshard_catalog::Command;
 use reshard_wire::{
@@ -101,6 +102,42 @@ fn a_holder_that_returns_fills_its_gap_and_only_then_is_the_delta_freed() {
     rig.answer(1, Ok(()));
     assert_eq!(named(&rig), [1, 2]);
     assert!(frees(&mut rig, &with(report(1, true))));
+}
+
+#[test]
+fn filling_a_late_stores_gaps_takes_the_leader_a_few_looks_at_each_in_a_tick() {
+    const GAPS: u32 = 8000;
+    const AT_ONCE: u32 = 16;
+    const STORES: u64 = 32;
+    let mut rig = Rig::with_group(GAPS);
+    (4..=STORES).for_each(|store| drop(rig.catalog.apply(register(store, store))));
+    for rank in 0..GAPS {
+        let CatalogRequest::Receipt(mut receipt) = receipt(FIRST, 1, 3) else { unreachable!() };
+        (receipt.rank, receipt.extents[0].0) = (rank, rank);
+        rig.send(CatalogRequest::Receipt(receipt));
+    }
+    rig.confirm_all();
+    let all = || (0..GAPS).map(|index| ExtentId { publish: FIRST, index }).collect();
+    let inventory = |store| match store {
+        2 => Inventory { sound: all(), ..Default::default() },
+        3 => Inventory { damaged: all(), ..Default::default() },
+        _ => Inventory::default(),
+    };
+    let beats = Vec::from_iter((1..=STORES).map(|store| heartbeat(store, store, Some(inventory(store)))));
+    rig.pass(2, &beats);
+
+    let before = entries_scanned();
+    let mut ticks = 0;
+    while rig.catalog.version_of(FIRST).unwrap().extents.iter().any(|placed| placed.stand_in.is_some()) {
+        ticks += 1;
+        assert!(ticks < GAPS, "the gaps stay");
+        (0..3).for_each(|_| rig.confirm_all());
+        beats.iter().for_each(|beat| _ = rig.send(beat.clone()));
+        rig.tick(1);
+    }
+    let looks = (entries_scanned() - before) / u64::from(ticks);
+    assert!(ticks < GAPS / AT_ONCE / 2, "the store was refilled only once in a tick");
+    assert!(looks < 8 * u64::from(GAPS), "{looks} in a tick");
 }
 
 #[test]

@@ -165,3 +165,14 @@ fn a_forced_majority_keeps_a_level_that_may_have_been_committed() {
     catalog.force(Era { number: 1, forced_at_us: 1 }, [Command::RaiseLevel { to: next_level() }]);
     assert_eq!(catalog.feature_level(), next_level());
 }
+
+#[test]
+fn stores_hear_of_the_last_group_from_before_the_third_level() {
+    for (level, last_plain_group) in [(FeatureLevel::SECOND, 1), (FeatureLevel::THIRD, 0)] {
+        let mut rig = Rig::with_version();
+        (rig.catalog.feature_level, rig.catalog.last_plain_group) = (Some(level), 0);
+        rig.catalog.apply(Command::RaiseLevel { to: FeatureLevel::THIRD }).unwrap();
+        rig.catalog = Catalog::from_stored(&rig.catalog.to_stored()).unwrap();
+        assert_eq!(crate::upkeep::guidance(&mut rig, beat(1, false)).last_plain_group, last_plain_group);
+    }
+}

@@ -4,6 +4,7 @@ use std::{
     future::poll_fn,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     task::Wake,
+    time::Duration,
 };
 
 use tokio::io::Interest;
@@ -51,7 +52,8 @@ async fn a_bad_frame_ends_the_connection() {
         (Frame::Ping.encode(0).repeat(4 << 20), "reads none of the answers"),
     ] {
         let (mut peer, wire) = remote_pair();
-        let (_, error) = tokio::join!(peer.write(&bytes, &[], None), hoard(wire));
+        let exchange = async { tokio::join!(peer.write(&bytes, &[], None), hoard(wire)) };
+        let (_, error) = tokio::time::timeout(Duration::from_secs(60), exchange).await.expect(words);
         assert!(error.to_string().contains(words), "{error}");
     }
 }

@@ -1,6 +1,6 @@
 //! The answers that this voter gave as a hash, kept for the couriers that fetch them.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -13,6 +13,8 @@ use reshard_wire::message::{CatalogResponse, EndedWait, Heard, Resolved, Subject
 const MIN_HASHED_BYTES: usize = 256;
 /// A publish makes a handful. A host whose answer has been dropped asks again.
 const KEPT: usize = 64;
+/// Hosts that have heard different parts of a publish get different answers at the same time.
+const COMPARED: usize = 8;
 
 /// An encoded answer, and what its request was about.
 #[derive(Clone)]
@@ -24,8 +26,8 @@ pub(super) struct Answer {
 #[derive(Default)]
 pub(super) struct Answers {
     kept: Recent<Answer, KEPT>,
-    /// The last of them, with its hash. Hosts ask together, and comparing is far cheaper than encoding and hashing.
-    last: Mutex<Option<Arc<(CatalogResponse, Hash, Bytes)>>>,
+    /// The last few of them, with their hashes. Hosts ask together, and comparing is far cheaper than encoding and hashing.
+    last: Mutex<VecDeque<Arc<(CatalogResponse, Hash, Bytes)>>>,
     /// The same for the last manifest that was abridged.
     last_abridged: Mutex<Option<Arc<(Manifest, Hash)>>>,
 }
@@ -52,15 +54,17 @@ impl Answers {
             return response;
         }
         let last = self.last.lock().clone();
-        let (hash, bytes) = match last.as_deref() {
-            Some((known, hash, bytes)) if *known == response => (*hash, bytes.clone()),
-            _ => {
+        let (hash, bytes) = match last.iter().find(|known| known.0 == response) {
+            Some(known) => (known.1, known.2.clone()),
+            None => {
                 let bytes = Bytes::from(encode(&response));
                 if bytes.len() < MIN_HASHED_BYTES {
                     return response;
                 }
                 let hash = Hash::of(&bytes);
-                *self.last.lock() = Some(Arc::new((response, hash, bytes.clone())));
+                let mut last = self.last.lock();
+                last.push_front(Arc::new((response, hash, bytes.clone())));
+                last.truncate(COMPARED);
                 (hash, bytes)
             }
         };

@@ -1,4 +1,4 @@
-//! The labels by which an operator has made a folder a store's or a voter's. `docs/reference/formats.md` describes the files.
+//! The labels by which an operator has made a folder a store's or a voter's. `crates/FORMATS.md` describes the files.
 
 use std::{
     collections::BTreeMap,

@@ -3,7 +3,7 @@
 //! An extent is a row of *lanes*: unsigned integers of 1, 2 or 4 bytes, which its [`Lanes`] describe. A *change*
 //! is a lane's index and its *step*, which is the new value less the old, with no wrap-around. A [`ListCodec`]
 //! turns a sorted list of changes into bytes, at a cost by the change. Many changes go in *layers* instead, at a cost
-//! by the lane. A [`Delta`] has one or the other for each section of an extent. `docs/reference/formats.md` has the bytes, and
+//! by the lane. A [`Delta`] has one or the other for each section of an extent. `crates/FORMATS.md` has the bytes, and
 //! `journal/delta-encoding.md` and `journal/dense-deltas.md` have the reasons.
 
 mod block;

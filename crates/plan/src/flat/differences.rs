@@ -8,7 +8,7 @@ use std::ops::Range;
 use reshard_base::{Error, Result};
 
 use crate::{
-    CHUNK_BYTES, Checksums, Delta, Lanes, Screen, Sum, Updated,
+    CHUNK_BYTES, Checksums, Delta, Lanes, NonFinite, Screen, Sum, Updated,
     changes::{Encoder, SECTION_BYTES},
     kernel::extend_checksum,
 };
@@ -191,7 +191,7 @@ impl Change {
             old_sums,
             lanes,
             changed,
-            has_unjudged_infinity: false,
+            non_finite: NonFinite::Absent,
         }))
     }
 

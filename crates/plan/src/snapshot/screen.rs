@@ -76,6 +76,18 @@ pub(super) fn floats(bundles: &[Bundle], stretches: &[Stretch]) -> Vec<(Range<u6
     runs
 }
 
+/// What a [`Screen`] has passed that isn't finite.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum NonFinite {
+    /// Nothing.
+    #[default]
+    Absent,
+    /// Only what the old bytes have too.
+    Old,
+    /// An infinity whose old value it wasn't given.
+    Unjudged,
+}
+
 /// Refuses an extent that has a NaN, or a weight that was finite and is infinite.
 pub struct Screen<'a> {
     plan: &'a SnapshotPlan,
@@ -86,7 +98,7 @@ pub struct Screen<'a> {
     floats: &'a [(Range<u64>, Format)],
     /// Whether the old bytes that it is given are an earlier state of the weights.
     has_old: bool,
-    has_unjudged_infinity: bool,
+    passed: NonFinite,
 }
 
 impl SnapshotPlan {
@@ -94,7 +106,7 @@ impl SnapshotPlan {
     pub fn screen(&self, layout: &Layout, extent: u32, has_old: bool) -> Screen<'_> {
         let offset = layout.extent(extent).offset;
         let floats = &self.floats[self.floats.partition_point(|(bytes, _)| bytes.end <= offset)..];
-        Screen { plan: self, level: Level::default(), offset, floats, has_old, has_unjudged_infinity: false }
+        Screen { plan: self, level: Level::default(), offset, floats, has_old, passed: NonFinite::Absent }
     }
 }
 
@@ -124,9 +136,9 @@ impl Screen<'_> {
         Ok(())
     }
 
-    /// Whether it has passed an infinity whose old value it wasn't given.
-    pub fn has_unjudged_infinity(&self) -> bool {
-        self.has_unjudged_infinity
+    /// What it has passed so far.
+    pub fn passed(&self) -> NonFinite {
+        self.passed
     }
 
     fn judge(&mut self, format: Format, offset: u64, old: Option<&[u8]>, new: &[u8]) -> Result<()> {
@@ -137,7 +149,7 @@ impl Screen<'_> {
                 "has a weight that was finite and is now infinite"
             }
             (_, old) => {
-                self.has_unjudged_infinity |= old.is_none();
+                self.passed = self.passed.max(old.map_or(NonFinite::Unjudged, |_| NonFinite::Old));
                 return Ok(());
             }
         };

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use reshard_base::{Error, Result};
 
-use super::{SnapshotPlan, packer::Packer, pass::Pass, stretch::overlapping};
+use super::{NonFinite, SnapshotPlan, packer::Packer, pass::Pass, stretch::overlapping};
 use crate::{
     CHUNK_BYTES, Checksums, Layout, Sources, Summed,
     changes::{Encoder, Sample},
@@ -41,8 +41,8 @@ pub struct Updated {
     pub lanes: u64,
     /// How many of them have changed, if they were compared. Without a delta it is estimated from a sample.
     pub changed: Option<u64>,
-    /// Whether the screen has passed an infinity, since there was no earlier state to judge it by.
-    pub has_unjudged_infinity: bool,
+    /// What it has that isn't finite, if it was screened.
+    pub non_finite: NonFinite,
 }
 
 impl SnapshotPlan {
@@ -88,13 +88,13 @@ impl SnapshotPlan {
             old_sums.push(old);
         }
         sums.linear = pass.scanner.sum();
-        let has_unjudged_infinity = pass.screen.is_some_and(|screen| screen.has_unjudged_infinity());
+        let non_finite = pass.screen.map_or(NonFinite::Absent, |screen| screen.passed());
         let (delta, lanes) = (pass.encoder.and_then(Encoder::finish), lanes.count() as u64);
         let changed = match &delta {
             Some(delta) => Some(crate::Delta::parse(&delta.bytes)?.changes()),
             None => sample.map(|sample| (sample.changed_share() * lanes as f64).round() as u64),
         };
-        Ok(Updated { sums, delta, old_sums, lanes, changed, has_unjudged_infinity })
+        Ok(Updated { sums, delta, old_sums, lanes, changed, non_finite })
     }
 
     /// Checks the arguments of [`Self::update`], and the arrays that it will read.

@@ -50,7 +50,7 @@ pub(crate) struct Target<'a> {
 
 impl Target<'_> {
     pub fn has_deltas(&self) -> bool {
-        self.manifests.iter().flat_map(|manifest| &manifest.extents).any(|entry| entry.is_delta)
+        self.manifests.iter().flat_map(|manifest| manifest.extents.iter()).any(|entry| entry.is_delta)
     }
 
     /// Whether readers with any base would take it whole, now that one does so for `reason`.

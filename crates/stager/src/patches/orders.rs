@@ -146,7 +146,7 @@ impl Orders {
 
     /// The share of what the views take of these extents that was stored whole.
     pub fn whole_share(&self, manifests: &[&Manifest]) -> f64 {
-        let entries = || manifests.iter().flat_map(|manifest| &manifest.extents);
+        let entries = || manifests.iter().flat_map(|manifest| manifest.extents.iter());
         match entries().filter(|entry| !entry.is_delta).map(|entry| self.bytes_of(entry.index)).sum::<u64>() {
             0 => 0.0,
             whole => whole as f64 / entries().map(|entry| self.bytes_of(entry.index)).sum::<u64>() as f64,

@@ -124,6 +124,7 @@ impl Chains {
             copy.checked.store(false, Relaxed);
             *copy.scrub.lock() = Schedule::new(false);
         }
+        has_failed.then(|| self.index.lock().touch_all());
         self.files.probe();
         match (has_failed, self.files.health.failure()) {
             (false, Some(why)) => tracing::error!(why, "the disk of {:?} fails", self.files.dir()),

@@ -16,7 +16,7 @@ use crate::{
     chain::{CHAIN_LENGTH, Chain, MAX_CHAIN_LENGTH, RECENT_DELTAS},
     copy::ExtentCopy,
     header::COUNT_MODULUS,
-    index::Index,
+    index::{Index, Scope},
 };
 
 const _: () = assert!(COUNT_MODULUS.is_multiple_of(CHAIN_LENGTH), "marks stay evenly spaced as counts wrap");
@@ -118,7 +118,11 @@ impl Fold {
 
     /// Every fold that makes a base of a listed state whose parent is no longer listed.
     pub fn all(index: &Index) -> impl Iterator<Item = Self> {
-        let listed = || index.listed().filter_map(|id| index.sound(id).next());
+        Self::all_in(index, &Scope::All)
+    }
+
+    pub fn all_in(index: &Index, scope: &Scope) -> impl Iterator<Item = Self> {
+        let listed = || index.listed_in(scope).filter_map(|id| index.sound(id).next());
         let parents: BTreeSet<_> = listed().filter_map(|copy| copy.parent()).collect();
         let oldest = listed().filter(|copy| copy.parent().is_some_and(|parent| !index.is_listed(parent.id)));
         oldest.filter_map(move |copy| {

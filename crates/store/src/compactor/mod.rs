@@ -6,6 +6,7 @@
 mod fold;
 mod room;
 mod stop;
+pub(crate) mod tally;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -290,6 +291,7 @@ impl Compactor {
         bytes: &[u8],
         credit: impl FnOnce(u64) -> Result<u64>,
     ) -> Result<Arc<ExtentCopy>, Fault> {
+        self.chains.files.check_form_is_known(bytes)?;
         let file = self.chains.files.write_whole(seal, bytes, (None, None), credit)?;
         if let Err(fault) = file.verify(seal) {
             file.never_reuse();

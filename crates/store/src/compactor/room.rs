@@ -13,7 +13,11 @@ use parking_lot::Mutex;
 use reshard_base::{Error, ErrorKind, Result};
 use reshard_wire::{Durability, PublishId, Standing, chain::Link, message::Deletions, salvage::RepairOrder};
 
-use super::{Compactor, fold::Fold};
+use super::{
+    Compactor,
+    fold::Fold,
+    tally::{Count, Tally},
+};
 use crate::{arrival::Offer, chains::Part, copy::ExtentCopy, fault::Fault, index::Index, parity::file_bytes};
 
 /// A store is short of room with less than one part in this many of its disk, or of its memory, left.
@@ -36,6 +40,11 @@ struct Account {
 }
 
 impl Account {
+    fn new(Count { kept_bytes, gain_bytes, last_delta_bytes, .. }: Count, free_bytes: u64) -> Self {
+        // The next delta of a chain is taken to be as long as its last.
+        Self { kept_bytes, free_bytes, gain_bytes, wanted_bytes: PUBLISHES_AHEAD * last_delta_bytes }
+    }
+
     fn room_bytes(&self) -> u64 {
         self.free_bytes.saturating_add(self.gain_bytes)
     }
@@ -66,6 +75,7 @@ struct Refusal {
 pub(super) struct Room {
     /// The disk's account and the memory's, as they were last made. Heartbeats must not wait for a disk.
     accounts: Mutex<[Account; 2]>,
+    tally: Mutex<Tally>,
     /// The bases from other stores that are being written.
     incoming_bytes: Mutex<u64>,
     /// By writer group.
@@ -286,13 +296,13 @@ impl Compactor {
     fn take_stock(&self) -> Result<[Account; 2]> {
         let (free_bytes, open_groups) =
             (self.chains.files.free_bytes()?, self.chains.open_groups.borrow().clone());
-        let index = self.chains.index.lock();
-        let [mut disk, mut memory] = [true, false].map(|on_disk| account(&index, &open_groups, on_disk));
-        disk.free_bytes = free_bytes;
-        memory.free_bytes = self.cache.memory.limit().saturating_sub(memory.kept_bytes);
+        let mut index = self.chains.index.lock();
+        let [on_disk, in_memory] = self.room.tally.lock().update(&mut index, open_groups);
+        let disk = Account::new(on_disk, free_bytes);
+        let mut memory =
+            Account::new(in_memory, self.cache.memory.limit().saturating_sub(in_memory.kept_bytes));
         // Folding in memory needs room for its new base too.
-        let in_memory = index.all_sound().filter(|copy| copy.link.is_some() && !copy.is_on_disk());
-        memory.wanted_bytes += in_memory.map(|copy| u64::from(copy.seal.len)).max().unwrap_or(0);
+        memory.wanted_bytes += in_memory.longest_base_bytes;
         // What a failed publish gives back is no news. It would take that again.
         self.room.refusals.lock().retain(|_, Refusal { publish, on_disk, needs_bytes, .. }| {
             let room_bytes = if *on_disk { disk } else { memory }.room_bytes();
@@ -313,26 +323,6 @@ fn copies(index: &Index, on_disk: bool) -> impl Iterator<Item = &Arc<ExtentCopy>
 
 fn bytes_of(index: &Index, publish: PublishId, on_disk: bool) -> u64 {
     copies(index, on_disk).filter(|copy| copy.seal.id.publish == publish).map(|copy| copy.bytes()).sum()
-}
-
-/// All of an account but what is free.
-fn account(index: &Index, open_groups: &BTreeSet<u64>, on_disk: bool) -> Account {
-    // The next delta of a chain is taken to be as long as its last.
-    let mut last_deltas = BTreeMap::new();
-    for copy in copies(index, on_disk).filter(|copy| copy.link.is_some()) {
-        let id = copy.seal.id;
-        if open_groups.contains(&id.publish.group) && index.is_listed(id) {
-            last_deltas.insert((id.publish.group, id.index), copy.bytes());
-        }
-    }
-    let folds = Fold::for_room(index).filter(|fold| fold.is_on_disk() == on_disk);
-    let for_readers = index.kept_for_readers().filter(|delta| delta.is_on_disk() == on_disk);
-    Account {
-        kept_bytes: copies(index, on_disk).map(|copy| copy.bytes()).sum(),
-        free_bytes: 0,
-        gain_bytes: folds.map(|fold| fold.gain_bytes()).chain(for_readers.map(|delta| delta.bytes())).sum(),
-        wanted_bytes: PUBLISHES_AHEAD * last_deltas.values().sum::<u64>(),
-    }
 }
 
 fn describe_contents(index: &Index, on_disk: bool) -> String {

@@ -28,6 +28,7 @@ impl Compactor {
                 may_pass |= error.kind != ErrorKind::Full;
             }
         }
+        self.chains.index.lock().touch_all();
         may_pass && !self.chains.files.is_folder_gone()
     }
 

@@ -1,9 +1,12 @@
 //! Writing a whole extent's file, coded if that shortens it.
+//!
+//! Only files of one form mend each other block by block. So an extent that an earlier release may have written plain stays
+//! plain on every store, and any other takes the form that its bytes give.
 
 use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
-use reshard_base::Result;
+use reshard_base::{Error, Result};
 use reshard_memory::Buffer;
 use reshard_plan::CHUNK_BYTES;
 use reshard_wire::Seal;
@@ -44,6 +47,14 @@ impl Drop for Turn<'_> {
 }
 
 impl Files {
+    /// Fails for as long as the form of these bytes isn't known, unless they have just come from their writer.
+    pub fn check_form_is_known(&self, bytes: &[u8]) -> Result<()> {
+        match self.last_plain_group.lock().is_none() && may_be_coded(bytes) {
+            true => Err(Error::unavailable("this store has yet to hear from the catalog's leader")),
+            false => Ok(()),
+        }
+    }
+
     /// [`Self::write`] for a whole extent. `is_coded` is the form of its other files, if it has any. `tail` is that of its
     /// plain file, if that has been made, and `credit` is told what the file will take.
     ///
@@ -57,7 +68,8 @@ impl Files {
         credit: impl FnOnce(u64) -> Result<u64>,
     ) -> Result<ExtentFile> {
         let mut is_in_doubt = false;
-        if is_coded.unwrap_or_else(|| may_be_coded(bytes)) {
+        let stays_plain = self.last_plain_group.lock().is_some_and(|last| seal.id.publish.group <= last);
+        if is_coded.unwrap_or_else(|| !stays_plain && may_be_coded(bytes)) {
             let (_turn, mut room) = (self.coding_turns.take(), self.rooms.take(MAX_ROOM_BYTES)?);
             if let Some(coded) = Coded::encode(bytes, &mut room) {
                 let header = Header::of_coded(seal, coded);

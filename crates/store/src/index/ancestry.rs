@@ -15,7 +15,7 @@ use reshard_wire::{
     sizing::{DELTAS_KEPT_FOR_READERS, MAX_DELTAS_FOR_FAR_SITES},
 };
 
-use super::Index;
+use super::{Index, Scope};
 use crate::{
     chain::{Chain, MAX_CHAIN_LENGTH},
     copy::ExtentCopy,
@@ -26,7 +26,7 @@ const MAX_ANCESTORS: usize = 2 * MAX_CHAIN_LENGTH;
 
 /// Keeps an extent's chain from being freed, until it is dropped.
 pub(crate) struct Anchor {
-    _id: Arc<ExtentId>,
+    _hold: Arc<()>,
 }
 
 impl Index {
@@ -144,20 +144,21 @@ impl Index {
     pub fn forgo_origin(&mut self, id: ExtentId) {
         for origin in Vec::from_iter(self.origins_of(id).map(|copy| copy.seal.id)) {
             if origin != id && self.listed.remove(&origin) {
-                self.note_change();
+                self.note_change(origin);
                 self.collect();
             }
         }
     }
 
     pub fn anchor(&mut self, id: ExtentId) -> Anchor {
-        let id = Arc::new(id);
+        let hold = Arc::new(());
         // Only a full list is swept, so that adding stays cheap on average.
         if self.anchors.len() == self.anchors.capacity() {
             self.sweep_anchors();
         }
-        self.anchors.push(Arc::downgrade(&id));
-        Anchor { _id: id }
+        self.anchors.push((id, Arc::downgrade(&hold)));
+        self.touch(id);
+        Anchor { _hold: hold }
     }
 
     /// Frees the copies that no listed extent, no work in progress and no reader that skips has a use for.
@@ -170,23 +171,29 @@ impl Index {
         let replaced: Vec<_> = replaced.into_iter().map(|copy| copy.state()).collect();
         replaced.into_iter().for_each(|state| self.free_replaced(state));
 
-        let (needed, useful_deltas) = self.in_use();
-        let wholes = self.wholes.extract_if(.., |id, _| !needed.contains(id));
-        let deltas = self.deltas.extract_if(.., |id, _| !useful_deltas.contains(id));
+        let scope = self.uncollected.take();
+        let (needed, useful_deltas) = self.in_use(&scope);
+        let is_needless = |id: &ExtentId| scope.contains(id) && !needed.contains(id);
+        let wholes = self.wholes.extract_if(.., |id, _| is_needless(id));
+        let deltas = self.deltas.extract_if(.., |id, _| scope.contains(id) && !useful_deltas.contains(id));
         wholes.chain(deltas).for_each(|(_, copy)| copy.free());
-        let damaged = self.damaged.extract_if(.., |id, _| !needed.contains(id));
+        let damaged = self.damaged.extract_if(.., |id, _| is_needless(id));
         damaged.flat_map(|(_, copies)| copies).for_each(|copy| copy.free());
-        self.unlisted.retain(|id| needed.contains(id));
-        self.heirlooms.retain(|id| needed.contains(id));
+        self.unlisted.retain(|id| !is_needless(id));
+        self.heirlooms.retain(|id| !is_needless(id));
+        self.uncounted.add_all(scope);
         self.may_have_garbage = false;
     }
 
-    /// The extents whose whole copies stay, and those whose deltas do.
-    fn in_use(&self) -> (BTreeSet<ExtentId>, BTreeSet<ExtentId>) {
-        let (mut needed, mut useful_deltas) = (self.needed(), self.recent_deltas());
-        let gaps = Vec::from_iter(needed.iter().copied().filter(|id| self.is_a_gap(*id)));
-        needed.extend(self.heirlooms.below(gaps));
-        useful_deltas.extend(needed.iter().filter(|id| !self.has_base(**id)));
+    /// The extents whose whole copies stay, and those whose deltas do. It says nothing of those out of scope.
+    fn in_use(&self, scope: &Scope) -> (BTreeSet<ExtentId>, BTreeSet<ExtentId>) {
+        let mut needed = self.needed(scope);
+        if !self.heirlooms.is_empty() {
+            let gaps = Vec::from_iter(needed.iter().copied().filter(|id| self.is_a_gap(*id)));
+            needed.extend(self.heirlooms.below(gaps).filter(|id| scope.contains(id)));
+        }
+        let in_chains = needed.iter().copied().filter(|id| !self.has_base(*id));
+        let useful_deltas = in_chains.chain(self.recent_deltas(scope)).collect();
         (needed, useful_deltas)
     }
 
@@ -216,28 +223,32 @@ impl Index {
     }
 
     fn forget_unused(&mut self) {
-        let (needed, useful_deltas) = self.in_use();
+        let (needed, useful_deltas) = self.in_use(&Scope::All);
         self.wholes.retain(|id, _| needed.contains(id));
         self.deltas.retain(|id, _| useful_deltas.contains(id));
         self.damaged.retain(|id, _| needed.contains(id));
     }
 
-    fn sweep_anchors(&mut self) {
-        let before = self.anchors.len();
-        self.anchors.retain(|anchor| anchor.strong_count() > 0);
-        self.may_have_garbage |= self.anchors.len() < before;
+    pub(super) fn sweep_anchors(&mut self) {
+        for (id, _) in Vec::from_iter(self.anchors.extract_if(.., |(_, hold)| hold.strong_count() == 0)) {
+            self.may_have_garbage = true;
+            self.touch(id);
+        }
     }
 
     /// The listed and anchored extents, and all that they rest on. Damaged deltas lead to their parents too.
-    fn needed(&self) -> BTreeSet<ExtentId> {
-        let anchored = self.anchors.iter().filter_map(|anchor| anchor.upgrade()).map(|id| *id);
-        let (mut needed, mut pending) = (BTreeSet::new(), Vec::from_iter(self.listed().chain(anchored)));
+    fn needed(&self, scope: &Scope) -> BTreeSet<ExtentId> {
+        let anchored = self.anchors.iter().filter(|(_, hold)| hold.strong_count() > 0).map(|(id, _)| *id);
+        let heads = self.listed().chain(anchored).filter(|id| scope.contains(id));
+        let (mut needed, mut pending) = (BTreeSet::new(), Vec::from_iter(heads));
         while let Some(id) = pending.pop() {
             if needed.insert(id) && !self.has_base(id) {
                 let copies = self.sound(id).chain(self.damaged.get(&id).into_iter().flatten());
                 pending.extend(copies.filter_map(|copy| copy.parent()).map(|parent| parent.id));
             }
         }
+        #[cfg(test)]
+        self.walked.update(|walked| walked + needed.len());
         needed
     }
 
@@ -249,16 +260,19 @@ impl Index {
 
     /// While the store `is_tight`, only each chain's newest delta outlasts the base that has replaced it.
     pub fn set_tight(&mut self, is_tight: bool) {
-        if std::mem::replace(&mut self.is_tight, is_tight) != is_tight && is_tight {
-            self.may_have_garbage = true;
-            self.collect();
+        if std::mem::replace(&mut self.is_tight, is_tight) != is_tight {
+            self.uncollected = Scope::All;
+            if is_tight {
+                self.may_have_garbage = true;
+                self.collect();
+            }
         }
     }
 
     /// The deltas that no listed extent rests on, and that a store which is tight would therefore let go.
-    pub fn kept_for_readers(&self) -> impl Iterator<Item = &Arc<ExtentCopy>> {
-        let needed = self.needed();
-        self.deltas.values().filter(move |delta| !needed.contains(&delta.seal.id))
+    pub fn kept_for_readers(&self, scope: &Scope) -> impl Iterator<Item = &Arc<ExtentCopy>> {
+        let needed = self.needed(scope);
+        self.deltas.iter().filter(move |(id, _)| scope.contains(id) && !needed.contains(id)).map(|(_, it)| it)
     }
 
     pub fn is_tight(&self) -> bool {
@@ -266,11 +280,11 @@ impl Index {
     }
 
     /// The deltas behind each newest state that readers which skip may ask for, even if a base has replaced them.
-    fn recent_deltas(&self) -> BTreeSet<ExtentId> {
+    fn recent_deltas(&self, scope: &Scope) -> BTreeSet<ExtentId> {
         let (mut recent, mut superseded) = (BTreeSet::new(), BTreeSet::new());
         let is_open = |id: &ExtentId| self.open_groups.contains(&id.publish.group);
         let oldest_base = self.far_bases.first().copied().filter(|_| !self.is_tight);
-        for newest in self.listed().rev().filter(|id| is_open(id) || oldest_base.is_some()) {
+        for newest in self.listed_in(scope).rev().filter(|id| is_open(id) || oldest_base.is_some()) {
             superseded.extend(self.deltas.get(&newest).and_then(|delta| Some(delta.parent()?.id)));
             if !recent.contains(&newest) && !superseded.contains(&newest) {
                 let usual = if is_open(&newest) { DELTAS_KEPT_FOR_READERS } else { 0 };

@@ -20,6 +20,10 @@ impl Heirlooms {
         self.found.insert(id);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.found.is_empty()
+    }
+
     pub fn retain(&mut self, stays: impl FnMut(&ExtentId) -> bool) {
         self.found.retain(stays);
     }

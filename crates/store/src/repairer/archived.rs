@@ -23,6 +23,7 @@ impl Repairer {
         if seal.digest() != extent.state.digest {
             return Err(Fault::Absent(format!("the archive has other bytes than were committed for {id}")));
         }
+        self.chains.files.check_form_is_known(&bytes)?;
         let mut arrival = self.cache.buffer_for(&seal).await?;
         arrival.buffer.copy_from_slice(&bytes);
         let copy = ExtentCopy::of_whole(seal, arrival.buffer);

@@ -290,7 +290,7 @@ impl Repairer {
         for copy in chain.copies().filter(|copy| !copy.is_on_disk()) {
             let credit_bytes = self.chains.index.lock().bytes_awaiting_repair();
             self.compactor.save_making_room(copy, credit_bytes)?;
-            self.chains.index.lock().note_change();
+            self.chains.index.lock().note_change(copy.seal.id);
         }
         self.chains.index.lock().free_replaced(chain.head().state());
         Ok(())

@@ -93,7 +93,7 @@ impl Verifier {
         let is_sound = is_sound?;
         for copy in chain.due_on_disk(durability).filter(|copy| is_sound && !copy.is_on_disk()) {
             self.compactor.save_making_room(copy, 0)?;
-            self.chains.index.lock().note_change();
+            self.chains.index.lock().note_change(copy.seal.id);
         }
         self.chains.index.lock().free_replaced(chain.head().state());
         Ok(is_sound)
@@ -146,7 +146,7 @@ impl Verifier {
         *copy.proven.lock() = began;
         let mut index = self.chains.index.lock();
         if !copy.checked.swap(true, Relaxed) {
-            index.note_check();
+            index.note_check(copy.seal.id);
         }
         index.free_replaced(copy.state());
         Ok(())

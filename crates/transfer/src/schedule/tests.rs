@@ -426,7 +426,7 @@ fn a_link_has_room_while_it_carries_much_less_than_it_has() {
 fn an_extent_is_lost_only_if_its_holders_keep_lacking_it_and_repair_moves_nothing() {
     let before = Manifest::default();
     let moved = Manifest {
-        stores: vec![ManifestStore { id: NodeId(1), address: "s2".into(), place: Default::default() }],
+        stores: vec![ManifestStore { id: NodeId(1), address: "s2".into(), place: Default::default() }].into(),
         ..before.clone()
     };
     let mut check = LossCheck::new(before.clone());

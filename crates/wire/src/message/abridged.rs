@@ -24,7 +24,7 @@ impl Heard {
     /// announced before it has all its holders.
     pub fn of(publish: PublishId, extent_count: u32, announced: &[Manifest]) -> Option<Self> {
         let mut is_known = vec![false; extent_count as usize];
-        for entry in announced.iter().flat_map(|part| &part.extents) {
+        for entry in announced.iter().flat_map(|part| part.extents.iter()) {
             *is_known.get_mut(entry.index as usize).filter(|_| entry.is_delta)? = true;
         }
         let lacking = Vec::from_iter((0..extent_count).filter(|index| !is_known[*index as usize]));
@@ -63,7 +63,7 @@ impl Manifest {
             let holders = entry.holders.map(&mut position);
             ManifestEntry { holders, stand_in: entry.stand_in.map(|it| it.map(position)), ..*entry }
         };
-        let extents = entries.map(renumber).collect();
-        Self { stores, extents }
+        let extents = Vec::from_iter(entries.map(renumber)).into();
+        Self { stores: stores.into(), extents }
     }
 }

@@ -531,6 +531,9 @@ pub struct Guidance {
     /// The writer groups in its inventory that may publish again.
     #[serde(default, skip_serializing_if = "is_default")]
     pub open_groups: BTreeSet<u64>,
+    /// For a store: the last writer group whose extents a release without coded files may have written.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub last_plain_group: u64,
     /// For a store: the publishes of its models that readers at far sites have, or are loading.
     #[serde(default, skip_serializing_if = "is_default")]
     pub far_bases: BTreeSet<PublishId>,

@@ -165,12 +165,14 @@ pub struct Peer {
 }
 
 /// A publish's extents with their holders and digests: all of them for a version, some while it is open.
+///
+/// The leader gives one to each host, so clones share their lists, and compare equal without a look at them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     /// Each holder, once.
-    pub stores: Vec<ManifestStore>,
+    pub stores: Arc<Vec<ManifestStore>>,
     /// The extents.
-    pub extents: Vec<ManifestEntry>,
+    pub extents: Arc<Vec<ManifestEntry>>,
 }
 
 /// One store in a [`Manifest`].

@@ -71,10 +71,12 @@ class Attributes:
         inside = {path: _items(it) for path, it in before.items()}
         yield
         touched = [path for path, it in before.items() if any(_differing(inside[path], _items(it)))]
-        for path, holder, key, value in changes:
+        # The load may also have put another holder in a place.
+        after = dict(holders(self._model)) if changes else {}
+        for path, _, key, value in changes:
             own = path_of(path, key)
             is_emptied = any(it == own or it.startswith(f"{own}.") for it in touched)
-            if is_emptied or not _is_same(value, _items(holder).get(key, _ABSENT)):
+            if is_emptied or not _is_same(value, _items(after.get(path, ())).get(key, _ABSENT)):
                 self._lessons.reset.add(own)
             else:
                 self._lessons.harmless.setdefault(path, set()).add(key)

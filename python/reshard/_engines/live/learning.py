@@ -3,7 +3,8 @@
 from __future__ import annotations
 
 import logging
-from collections.abc import Callable, Collection, Sequence
+import weakref
+from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Any, TypeAlias
 
 import torch
@@ -15,6 +16,7 @@ from reshard._torch.device.workspace import is_switched_on, workspace_on
 from reshard._torch.tensors.dtypes import dtype_of
 
 from .attributes import lessons_of
+from .code import LoadCode
 from .map import Diverged, Map, Values, listed
 from .noise import Noise, nbytes
 from .reachable import digests, numbers, reachable
@@ -36,12 +38,14 @@ def learn(
     info: reshard.Info,
     buffers: Sequence[Shard],
     load: Load,
+    code: LoadCode,
     restore: Callable[[], None],
     log: logging.Logger,
     *,
     of_all_ranks: Callable[[Any], list[Any]],
     in_place: bool,
     ahead: reshard.Held | None = None,
+    scratch: Callable[[], Iterable[torch.Tensor]] = tuple,
 ) -> Map | None:
     """For a pause, in which all ranks have just loaded a version from their buffers. They end with it too.
 
@@ -49,9 +53,11 @@ def learn(
     reach with what it had before. If any rank fails, all call `restore` and return None.
 
     Args:
+        code: It has noted the load of that version.
         in_place: Whether the model is in host memory. A GPU's is patched only if that is switched on.
         ahead: For a model that has no weights, a version that is yet to come. A second noise takes its place,
             so the buffers stay untouched, and the model ends with no weights.
+        scratch: It gives the views that `load` itself keeps, whose memory the engine may have dropped.
     """
 
     device = next(model.parameters(), torch.empty(0)).device
@@ -61,17 +67,21 @@ def learn(
     def attempt(values: Values, release: Callable[[], None]) -> tuple[Map | None, str | None]:
         def make(even: Collection[str], fixed: Collection[str]) -> Map:
             release()
+            old = weakref.WeakValueDictionary({id(it.tensor): it.tensor for it in reachable(model)})
             tape = _recorded(info, values, load, even, fixed)
-            return Map(tape, model, info, buffers, values, fixed, in_place=in_place, workspace=workspace)
+            made = Map(tape, model, old, info, buffers, values, fixed, in_place=in_place, workspace=workspace)
+            made.check_reach(tape, scratch())
+            return made
 
-        return _checked(model, info, make, restore if ahead is None else lambda: None, of_all_ranks)
+        return _checked(model, code, info, make, restore if ahead is None else lambda: None, of_all_ranks)
 
     if ahead is not None:
-        made, reason = _learn_ahead(ahead, load, attempt, of_all_ranks)
+        made, reason = _learn_ahead(ahead, load, code, attempt, of_all_ranks)
     else:
         given = by_tensor(info, buffers)
         made, reason = attempt(lambda name: given.get(name, ()), lambda: None)
     if made is not None:
+        made.renewed.settle()
         _describe(made, log)
     elif ahead is not None:
         log.info(
@@ -85,6 +95,7 @@ def learn(
 def _learn_ahead(
     held: reshard.Held,
     load: Load,
+    code: LoadCode,
     attempt: Callable[[Values, Callable[[], None]], tuple[Map | None, str | None]],
     of_all_ranks: Callable[[Any], list[Any]],
 ) -> tuple[Map | None, str | None]:
@@ -99,7 +110,7 @@ def _learn_ahead(
             reason = str(error)
         if not any(reasons := of_all_ranks(reason)):
             try:
-                with torch.no_grad():
+                with torch.no_grad(), code.noted():
                     load(noise.tensor)
             except Exception as error:
                 reason = repr(error)
@@ -116,13 +127,14 @@ def _learn_ahead(
 
 def _checked(
     model: torch.nn.Module,
+    code: LoadCode,
     info: reshard.Info,
     make: Callable[[Collection[str], Collection[str]], Map],
     restore: Callable[[], None],
     of_all_ranks: Callable[[Any], list[Any]],
 ) -> tuple[Map | None, str | None]:
     """A map that gives the model all that it has now on every rank, or else why there is none."""
-    (own, reason), even, fixed = _reference(model), set[str](), set[str]()
+    (own, reason), even, fixed = _reference(model, code), set[str](), set[str]()
     if reasons := list(filter(None, of_all_ranks(reason))):
         return None, reasons[0]
     for _ in range(3):
@@ -150,8 +162,10 @@ def _checked(
     return None, reason or reasons[0]
 
 
-def _reference(model: torch.nn.Module) -> tuple[dict[str, object], str | None]:
+def _reference(model: torch.nn.Module, code: LoadCode) -> tuple[dict[str, object], str | None]:
     """The state after the engine's own load, and why no map could be checked against that, if so."""
+    if code.foreign:
+        return {}, f"it runs the code of {listed(code.foreign)}, which may keep state outside the model"
     if reset := lessons_of(model).reset:
         return {}, f"it resets {listed(reset)}, which the engine makes as it serves"
     try:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 import functools
 import gc
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Container, Iterable, Sequence
 from typing import TypeAlias
 
 import torch
@@ -17,10 +17,10 @@ from reshard._torch.device.workspace import Workspace
 from reshard._torch.tensors.dtypes import dtype_of
 
 from .. import progress
-from .attributes import Attributes
+from .attributes import Attributes, lessons_of
 from .constants import Constants, copy_all
 from .flow import Part, parts_of
-from .reachable import Addresses, reachable
+from .reachable import Addresses, Renewed, reachable
 from .replay import Reads, Replay, chains_of
 from .shards import alone, apart, by_tensor, cover, fill, reads_of
 from .strided import Box, Copy
@@ -45,6 +45,7 @@ class Map:
     Attributes:
         shards: What a reader must fill. With `is_in_place` they are views of the engine's own memory, but
             for the tensors that are `buffered`. Without, they are the buffers that it was given.
+        renewed: The tensors whose objects the load replaces.
         fixed: Tensors that had their real values on the tape, so that no check has covered others.
     """
 
@@ -52,6 +53,7 @@ class Map:
         self,
         tape: Tape,
         model: torch.nn.Module,
+        old: Container[int],
         info: reshard.Info,
         buffers: Sequence[Shard],
         values: Values,
@@ -60,7 +62,11 @@ class Map:
         in_place: bool,
         workspace: Workspace | None,
     ) -> None:
-        """Its shards start with these values. With a `workspace`, they are all on its device."""
+        """Its shards start with these values. With a `workspace`, they are all on its device.
+
+        Args:
+            old: The ids of the tensors that are the same objects as before the tape.
+        """
         self._workspace, self._home = workspace, workspace.device if workspace else torch.device("cpu")
         found = reachable(model)
         reached = {it.tensor.untyped_storage() for it in found if it.tensor.layout is torch.strided}
@@ -70,6 +76,7 @@ class Map:
         self._storages, self._info, self.is_in_place = tape.survivors(), info, in_place
         if kept := {name for it, name in tape.sources.items() if it in self._storages}:
             raise Unfollowable(f"it keeps {listed(kept)} without a copy")
+        self._unreached = {at: it for at, it in self._storages.items() if it not in reached and it.nbytes()}
         self.shards: list[Shard] = [] if in_place else list(buffers)
         self.buffered: list[str] = []
         self.fixed = set(fixed)
@@ -97,8 +104,18 @@ class Map:
         self._devices = {it.device for it in self._storages.values() if it.device.type != "cpu"}
         self._addresses = Addresses(found, {*self._storages.values(), *(it for it, _ in filled)})
         self._attributes = Attributes(model)
+        self._lessons, self.renewed = (
+            lessons_of(model),
+            Renewed(it for it in found if id(it.tensor) not in old),
+        )
         # Some layers cache what they derive from a weight until its version counter moves.
-        self._parameters = [it for it in model.parameters() if tape.knows(it)]
+        self._written = list({id(it.tensor): it.tensor for it in found if tape.knows(it.tensor)}.values())
+
+    def check_reach(self, tape: Tape, scratch: Iterable[torch.Tensor]) -> None:
+        """Raise if the load has left something of the weights where no check sees it, but for `scratch`."""
+        own = {it.untyped_storage() for it in scratch}
+        if lost := [at for at, it in self._unreached.items() if it not in own]:
+            raise Unfollowable(f"it keeps what it has made of {listed(_sources(tape, lost))} out of reach")
 
     def shards_and(self, others: Iterable[Shard]) -> list[Shard]:
         """For a reader that also fills others, which are where the shards are."""
@@ -117,6 +134,9 @@ class Map:
         """Why only the engine's own load is right for this update. That must then be in `replaced`."""
         if self.has_moved():
             return "the engine has replaced some of its tensors"
+        if taken := self.renewed.taken():
+            self._lessons.reset.update(f"whatever refers to {it}" for it in taken)
+            return f"something has come to refer to {listed(taken)}, which the engine's load replaces"
         changed = self._attributes.changed()
         return f"the model has another {listed(changed)} than its map has seen" if changed else None
 
@@ -139,7 +159,7 @@ class Map:
             if not replay.run():
                 diverged |= replay.names
         self.wait_for_the_engine()
-        torch.autograd.graph.increment_version(self._parameters)
+        torch.autograd.graph.increment_version(self._written)
         if diverged:
             raise Diverged(diverged)
 
@@ -195,6 +215,15 @@ def listed(names: Collection[str]) -> str:
     """The first few, for a log."""
     first = sorted(names)[:4]
     return ", ".join(map(repr, first)) + (f" and {len(names) - 4} more" if len(names) > 4 else "")
+
+
+def _sources(tape: Tape, memories: Collection[int]) -> set[str]:
+    """The version's tensors that have gone into these memories."""
+    found = set(memories)
+    for step in reversed(tape.steps):
+        if any(step.views[it].memory in found for it in step.writes):
+            found.update(step.views[it].memory for it in step.reads)
+    return {name for it, name in tape.sources.items() if it in found}
 
 
 def _shard(tensor: reshard.TensorInfo, box: Box, memory: torch.Tensor) -> Shard:

@@ -3,9 +3,12 @@
 from __future__ import annotations
 
 import functools
+import itertools
 import logging
 import operator
+import sys
 import types
+import weakref
 from collections.abc import Collection, Iterable, Iterator
 from typing import Any, NamedTuple
 
@@ -122,6 +125,30 @@ class Addresses:
     def _now(self) -> list[int]:
         with torch._C.DisableTorchFunction():
             return list(map(torch.Tensor.data_ptr, map(_ITEM, self._holders, self._keys)))
+
+
+class Renewed:
+    """The tensors that each load makes anew, where a map keeps the objects.
+
+    A cache may tell old weights by their identity. It must then refer to them, if only weakly.
+    """
+
+    def __init__(self, found: Iterable[Found]) -> None:
+        paths = {id(it.tensor): (it.path, it.tensor) for it in found}.values()
+        self._paths, self._tensors = [it for it, _ in paths], [it for _, it in paths]
+        self._counts: list[int] = []
+
+    def settle(self) -> None:
+        """For when only the model and the map refer to them."""
+        self._counts = self._now()
+
+    def taken(self) -> list[str]:
+        """The paths of those that something else has since referred to."""
+        return list(itertools.compress(self._paths, map(operator.gt, self._now(), self._counts)))
+
+    def _now(self) -> list[int]:
+        strong, weak = map(sys.getrefcount, self._tensors), map(weakref.getweakrefcount, self._tensors)
+        return list(map(operator.add, strong, weak))
 
 
 def _walk(path: str, holder: Any, depth: int, seen: dict[int, Any], found: list[tuple[str, Any]]) -> None:

@@ -66,7 +66,11 @@ class CheckpointWriter(StorageWriter, AsyncStager):
     which keeps the checkpoint until `store.unpin` or the next save under that id.
 
     Each save carries the claim of `store.claim`, which a trainer calls before it loads. Without one, only a
-    model that no other trainer has had takes the save.
+    model that no other trainer has had takes the save. A pickle or a fork copies the store's claim. Without
+    a claim, each copy of a pickle is a trainer of its own, unless `multiprocessing` made it.
+
+    A tensor is stored under its flattened name. Quantised and sparse tensors and unsupported dtypes are
+    stored as `torch.save`'s bytes, and anything else as a pickle, both under `.dcp/`.
 
     Args:
         store: From `reshard.connect`. A pickled writer has no credential, and connects anew.

@@ -91,6 +91,23 @@ fn a_dead_courier_costs_the_leader_no_second_copy() {
     });
 }
 
+/// The first two couriers' links need over two seconds for everybody's copies.
+#[test]
+fn slow_couriers_cost_the_leader_few_more_copies() {
+    const HOSTS: usize = 32;
+    let mut plan = Plan { shape: [512, 512], extent_bytes: 1024, ..Plan::default() };
+    plan.add_hosts(None, HOSTS, 1);
+    run_fleet(plan, 0, async move |fleet| {
+        fleet.join(0..HOSTS).await;
+        fleet.sync(1.0, 0..HOSTS).await;
+        fleet.publish(0.001).await;
+        sleep(Fleet::TRAINING_STEP).await;
+        (0..HOSTS).for_each(|host| world().geography.set_rate(fleet.machine(host), Some(200_000)));
+        let (copies, hashes) = copies_and_hashes(&record(fleet.read(0..HOSTS, Selector::Latest)).await);
+        assert!((3..=8).contains(&copies) && hashes == HOSTS, "{copies} copies and {hashes} hashes");
+    });
+}
+
 /// Has 2,048 more nodes report once. The leader counts them for two minutes.
 async fn feign_a_large_fleet() {
     let session = Process::new(0).session(None);

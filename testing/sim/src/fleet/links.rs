@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 
+use reshard_base::timing::STORES_UNREACHABLE_FOR;
+
 use super::*;
-use crate::{Site, run_fleet};
+use crate::{Site, absences::cut_off, run_fleet};
 
 const ROUND_TRIP: Duration = Duration::from_millis(150);
 const HOME: Range<usize> = 0..8;
@@ -91,4 +93,26 @@ fn a_site_that_was_cut_off_catches_up_with_one_merged_change() {
         println!("{:?} for {} published, in {:?}", traffic.site_in, traffic.published, slowest(&times));
         assert!(traffic.site_in[0].data < traffic.published * 2 / 5);
     });
+}
+
+/// Its four extents are on their way together, and each has yet to get its second copy when the link breaks.
+#[test]
+fn a_publish_that_has_long_been_sending_on_a_choked_link_outlasts_a_short_break() {
+    for seed in 0..3 {
+        run_fleet(Plan { extent_bytes: 128 << 10, ..Plan::default() }, seed, async |fleet| {
+            fleet.publish(1.0).await;
+            fleet.publish(1.0).await;
+            let (choked, breaks_after) =
+                (fleet.plan.stores - 1, STORES_UNREACHABLE_FOR + Duration::from_secs(5));
+            world().geography.set_rate(choked, Some(2000));
+            let break_and_mend = async {
+                sleep(breaks_after).await;
+                cut_off(choked);
+                sleep(Duration::from_secs(6)).await;
+                world().geography.set_rate(choked, None);
+                fleet.heal();
+            };
+            assert!(join(fleet.publish(1.0), break_and_mend).await.0 > breaks_after);
+        });
+    }
 }

@@ -1,4 +1,4 @@
-//! Promise 6, as far as it isn't Raft's: state that is rebuilt from a disk is the cluster's state.
+//! Promise 4 for old disks, beyond Raft: state that is rebuilt from a disk is the cluster's state.
 
 use reshard_catalog::Catalog;
 use reshard_wire::ClusterStatus;

@@ -87,7 +87,7 @@ fn model(version: u64) -> Model {
     model
 }
 
-/// The file of format 2 for the extent of a coded one, as `docs/reference/formats.md` describes it.
+/// The file of format 2 for the extent of a coded one, as `crates/FORMATS.md` describes it.
 fn plain_file(coded: &[u8], body: &[u8]) -> Vec<u8> {
     let mut header = coded[..HEADER_BYTES].to_vec();
     let stride_end = header.iter().rposition(|byte| *byte != 0).unwrap();

@@ -77,18 +77,23 @@ async fn announcements_stand_for_the_manifest_only_where_they_equal_it() {
     let rig = Rig::launch(&[BOTH, STORE], &[]).await;
     publish_and_close(&rig).await;
     let right = hold_latest(&rig, None).await.resolved;
-    let publish = right.version.publish;
+    let (publish, whole) = (right.version.publish, encode(&right).len() as u64);
     let backwards = Vec::from_iter((2..right.manifest.extents.len() as u32).rev());
     let sound = Vec::from_iter(backwards.chunks(100).map(|some| right.manifest.only(some)));
     let mut stale = sound.clone();
-    stale[1].extents[0].digest = Default::default();
+    std::sync::Arc::make_mut(&mut stale[1].extents)[0].digest = Default::default();
     let other = PublishId { sequence: publish.sequence + 1, ..publish };
     let session = Session::new(Endpoint::new(rig.url().unwrap()).unwrap(), true, None);
     let heard = |publish| Heard { publish, lacking: vec![0, 1] };
-    for (publish, parts) in [(publish, &sound), (publish, &stale), (other, &sound)] {
-        let announced = Some((heard(publish), &parts[..]));
+    // Its handshakes are over before any bytes are counted.
+    let _first = Lease::take(&session, MODEL, Selector::Latest).await.unwrap();
+    for (publish, parts, is_enough) in
+        [(publish, &sound, true), (publish, &stale, false), (other, &sound, false)]
+    {
+        let (announced, before) = (Some((heard(publish), &parts[..])), session.endpoint.traffic().received);
         let lease = Lease::take_announced(&session, MODEL, Selector::Latest, announced).await.unwrap();
         assert_eq!(lease.resolved, right);
+        assert_eq!(session.endpoint.traffic().received - before < whole, is_enough);
     }
 
     let (model, selector, heard) = (MODEL.into(), Selector::Latest, Some(heard(publish)));

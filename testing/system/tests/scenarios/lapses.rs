@@ -49,6 +49,18 @@ async fn hold_with_a_lifeline(url: &Url) -> Lease {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_staged_version_is_only_leased_if_its_caller_says_so() {
+    let rig = Rig::launch(&[BOTH, STORE], &[]).await;
+    let reader = rig.store.reader(MODEL, shards(&cut(&weights(1), &[])), WAIT).await.unwrap();
+    rig.publish(&weights(1)).await.unwrap();
+    let _leased = reader.stage_leased(Selector::Number(1), WAIT).await.unwrap();
+    rig.publish(&weights(2)).await.unwrap();
+    let _held = reader.stage(Selector::Number(2), WAIT).await.unwrap();
+    let holds = rig.status().await.holds.into_iter();
+    assert_eq!(Vec::from_iter(holds.map(|it| (it.version, it.holds > it.leases))), [(1, false), (2, true)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_silent_holder_keeps_its_version_and_a_dead_one_does_not() {
     let rig = Rig::launch(&[BOTH, STORE, STAGER, STAGER, STAGER], &[]).await;
     rig.configure(1, Durability::Disk).await;

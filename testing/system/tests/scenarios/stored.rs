@@ -1,4 +1,4 @@
-//! A whole cluster's folders, as an earlier build left them, must keep opening: see `docs/reference/formats.md`.
+//! A whole cluster's folders, as an earlier build left them, must keep opening: see `crates/FORMATS.md`.
 
 use std::{
     fmt::Display,

@@ -24,6 +24,7 @@ use self::{fetch::Fetcher, origin::Origin};
 use super::{
     commit::Launch,
     memory::{Inlet, pages::Pages},
+    newest::NEWEST,
     rank::Rank,
 };
 
@@ -33,8 +34,6 @@ const MIN_AT_ONCE: usize = 2;
 const MAX_AT_ONCE: usize = 8;
 /// How long a fill that judges waits before it asks again.
 const JUDGE_AGAIN_AFTER: Duration = Duration::from_millis(500);
-/// Unlike `Latest`, this passes over a version that has been removed.
-const NEWEST: Selector = Selector::After(0);
 
 /// What the old bytes are wanted for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -87,21 +86,20 @@ impl Fill {
     ) -> Option<Self> {
         let parent = rank.outlook.lock().parent(*extents.first()?).map(|parent| parent.base.publish);
         let has_version = parent.is_some_and(|publish| !publish.is_origin());
-        // Once the group has committed a version, that is the newest.
-        let in_other_layout = rank.in_other_layout.filter(|_| !has_version);
-        if !has_version && in_other_layout.is_none() {
-            return None;
-        }
+        // All ranks must make their origin of one version, but an infinity is judged by whichever is newest now.
+        let version = match purpose {
+            Purpose::Deltas if has_version => None,
+            Purpose::Deltas => Some(Selector::Number(rank.in_other_layout?)),
+            Purpose::Judging => Some(NEWEST),
+        };
         let sample = (extents.len() / AT_ONCE_ONE_IN).clamp(MIN_AT_ONCE, MAX_AT_ONCE);
         let (sender, filled) = mpsc::unbounded_channel();
         let gate = Arc::new(Mutex::new(Some((inlet, sender))));
-        // All ranks must make their origin of one version, but an infinity is judged by whichever is newest now.
-        let version = |number| if purpose == Purpose::Deltas { Selector::Number(number) } else { NEWEST };
         let filler = Arc::new(Filler {
             rank: rank.clone(),
             launch: launch.clone(),
             fetcher: Fetcher::new(rank.clone(), &launch.model),
-            origin: in_other_layout.map(|number| Origin::new(rank.clone(), launch.clone(), version(number))),
+            origin: version.map(|version| Origin::new(rank.clone(), launch.clone(), version)),
             purpose,
             gate: gate.clone(),
             waiting: Mutex::new(spread(&extents, sample).into_iter()),

@@ -2,7 +2,10 @@
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use futures::future::BoxFuture;
@@ -10,7 +13,8 @@ use parking_lot::{Mutex, MutexGuard};
 use reshard_base::{Error, Result};
 use reshard_memory::Memory;
 use reshard_plan::{
-    Checksums, DeviceSources, Layout, Load, PlanId, ReplicaSums, SnapshotPlan, Sum, Update, Updated,
+    Checksums, DeviceSources, Layout, Load, NonFinite, PlanId, ReplicaSums, SnapshotPlan, Sum, Update,
+    Updated,
     flat::{Batch, Change, Differences, Run},
 };
 use reshard_session::Environment;
@@ -109,11 +113,13 @@ impl<D: Comparer> DeviceSource<D> {
 /// The memory of a writer whose arrays are on a device. Only changes cross the bus, unless an extent goes whole.
 pub struct DeviceSnapshot<D: Comparer> {
     layout: Arc<Layout>,
-    plan: SnapshotPlan,
+    plan: Arc<SnapshotPlan>,
     extents: Arc<Extents<D>>,
 }
 
 struct Extents<D: Comparer> {
+    layout: Arc<Layout>,
+    plan: Arc<SnapshotPlan>,
     device: D,
     environment: Environment,
     all: BTreeMap<u32, Extent<D>>,
@@ -124,6 +130,8 @@ struct Extent<D: Comparer> {
     len: usize,
     /// What it must give, if it has been filled. It is locked while the extent is read or written.
     sums: Mutex<Option<Checksums>>,
+    /// Whether it may have a weight that isn't finite, which its changes wouldn't show. It is set under that lock.
+    has_non_finite: AtomicBool,
 }
 
 impl<D: Comparer> Extents<D> {
@@ -147,6 +155,9 @@ impl<D: Comparer> Inlet for Extents<D> {
         let mut sums = extent.sums.lock();
         *sums = None;
         self.device.write(&extent.memory, bytes.memory())?;
+        let mut screen = self.plan.screen(&self.layout, index, false);
+        let has_nan = screen.check(0, None, bytes.memory()).is_err();
+        extent.has_non_finite.store(has_nan || screen.passed() != NonFinite::Absent, Relaxed);
         *sums = Some(Checksums::of(bytes.memory()));
         Ok(bytes)
     }
@@ -167,14 +178,16 @@ impl<D: Comparer> WholeBytes for (Arc<Extents<D>>, u32) {
 impl<D: Comparer> DeviceSnapshot<D> {
     /// Takes all its memory now.
     pub fn new(RankLayout { layout, rank, shards, environment, .. }: RankLayout, device: D) -> Result<Self> {
-        let plan = SnapshotPlan::new(&layout, rank, &shards)?;
+        let plan = Arc::new(SnapshotPlan::new(&layout, rank, &shards)?);
         let extent = |index| {
             let len = layout.extent(index).len as usize;
             assert!(len <= device.tray_bytes(), "an extent must fit the tray");
-            Ok((index, Extent { memory: device.extent(len)?, len, sums: Mutex::default() }))
+            let (sums, has_non_finite) = Default::default();
+            Ok((index, Extent { memory: device.extent(len)?, len, sums, has_non_finite }))
         };
         let all = layout.extents_of(rank).map(extent).collect::<Result<_>>()?;
-        Ok(Self { layout, plan, extents: Arc::new(Extents { device, environment, all }) })
+        let extents = Extents { layout: layout.clone(), plan: plan.clone(), device, environment, all };
+        Ok(Self { layout, plan, extents: extents.into() })
     }
 
     fn update(&self, source: &DeviceSource<D>, index: u32, update: Update) -> Result<Compared> {
@@ -199,11 +212,14 @@ impl<D: Comparer> DeviceSnapshot<D> {
         });
         let change =
             old.map(|old| Change::of(&lanes, (&old, linear), runs.iter().zip(found), screen.as_mut()));
-        let mut has_unjudged_infinity = screen.is_some_and(|screen| screen.has_unjudged_infinity());
+        let mut non_finite = screen.map_or(NonFinite::Absent, |screen| screen.passed());
+        if extent.has_non_finite.fetch_or(non_finite != NonFinite::Absent, Relaxed) && update.screens {
+            non_finite = non_finite.max(NonFinite::Old);
+        }
         let changed = match change.transpose()? {
             Some(Change::Delta(updated)) => {
                 *sums = Some(updated.sums.clone());
-                let updated = Updated { has_unjudged_infinity, ..updated };
+                let updated = Updated { non_finite, ..updated };
                 return Ok(Compared { index, updated, whole: Box::new((self.extents.clone(), index)) });
             }
             Some(Change::Dense(changed)) => Some(changed),
@@ -220,7 +236,8 @@ impl<D: Comparer> DeviceSnapshot<D> {
         if update.screens && changed.is_none() {
             let mut screen = self.plan.screen(&self.layout, index, false);
             screen.check(0, None, pages.memory())?;
-            has_unjudged_infinity = screen.has_unjudged_infinity();
+            non_finite = screen.passed();
+            extent.has_non_finite.store(non_finite != NonFinite::Absent, Relaxed);
         }
         *sums = Some(new.clone());
         let updated = Updated {
@@ -229,7 +246,7 @@ impl<D: Comparer> DeviceSnapshot<D> {
             old_sums: Vec::new(),
             lanes: lanes.count() as u64,
             changed,
-            has_unjudged_infinity,
+            non_finite,
         };
         Ok(Compared { index, updated, whole: Box::new(pages) })
     }
