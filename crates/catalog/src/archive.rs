@@ -11,10 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Catalog, Model, Version, descent::MAX_REMOVALS};
 use reshard_wire::{
-    ArchiveSettings, ArchiveState, ArchiveStatus, ExtentId, FeatureLevel, PublishId, Selector, Skipped,
-    chain::State,
-    limits::MAX_KEPT_FOR_ARCHIVE,
-    message::{ArchivedExtent, ManifestName},
+    ArchiveSettings, ArchiveState, ArchiveStatus, ExtentId, FeatureLevel, Selector, Skipped, chain::State,
+    limits::MAX_KEPT_FOR_ARCHIVE, message::ManifestName,
 };
 
 /// How many deleted versions are remembered as archived, and how many as skipped, for callers that ask late.
@@ -80,11 +78,13 @@ impl Archive {
     }
 
     /// The name that a version's manifest has, or will have.
-    pub fn name_of(&self, model: &str, Version { info, extents, .. }: &Version) -> ManifestName {
-        let (series, number) = (self.series, info.number);
-        let digests = Vec::from_iter(extents.iter().map(|placed| placed.digest.0));
-        let id = Hash::of(&encode(&(series, number, info.time_ms, info.layout.0, digests)));
-        ManifestName { url: self.settings.url.clone(), model: model.to_owned(), series, number, id }
+    pub fn name_of(&self, model: &str, version: &Version) -> ManifestName {
+        name_in(&self.settings.url, model, (self.series, version.info.number), version)
+    }
+
+    /// Whether the series is known to have a version that exists, even if a mark there has it as removed.
+    pub(super) fn has(&self, number: u64) -> bool {
+        self.archived.contains(&number) || self.found_removed.contains(&number)
     }
 
     /// All that the catalog knows of it. The leader adds the rest.
@@ -249,30 +249,6 @@ impl Model {
 }
 
 impl Catalog {
-    /// The archived version that has this publish's extents, or else the nearest on which their chains may rest.
-    fn archived_at_or_before(&self, publish: PublishId) -> Option<(&Model, &Version)> {
-        let (model, layout) = (&self.models[self.model_of(publish)?], self.version_of(publish)?.info.layout);
-        let marked =
-            model.archive.iter().flat_map(|it| &it.found_removed).filter_map(|it| model.versions.get(it));
-        let earlier = model
-            .archived()
-            .chain(marked)
-            .filter(|it| it.info.layout == layout && it.info.publish <= publish);
-        Some((model, earlier.max_by_key(|it| it.info.publish)?))
-    }
-
-    /// Whether an archive has the extents of this publish.
-    pub fn is_archived(&self, publish: PublishId) -> bool {
-        self.archived_at_or_before(publish).is_some_and(|(_, version)| version.info.publish == publish)
-    }
-
-    /// What repair can take from an archive: the extent itself, or an earlier state of its chain.
-    pub fn archived_source(&self, ExtentId { publish, index }: ExtentId) -> Option<ArchivedExtent> {
-        let (model, version) = self.archived_at_or_before(publish)?;
-        let manifest = model.archive.as_ref()?.name_of(&model.name, version);
-        Some(ArchivedExtent { manifest, state: version.state_of(index) })
-    }
-
     pub(super) fn configure_archive(&mut self, name: &str, change: ArchiveChange) -> Result<()> {
         let knows_descent = self.feature_level() >= FeatureLevel::SECOND;
         let ArchiveChange::Set { url, series, every } = change else {
@@ -383,6 +359,19 @@ impl Version {
             digest: self.extents[index as usize].digest,
         }
     }
+}
+
+/// The name of a version's manifest, if it is in this series under this number.
+pub(super) fn name_in(
+    url: &str,
+    model: &str,
+    (series, number): (u64, u64),
+    version: &Version,
+) -> ManifestName {
+    let Version { info, extents, .. } = version;
+    let digests = Vec::from_iter(extents.iter().map(|placed| placed.digest.0));
+    let id = Hash::of(&encode(&(series, number, info.time_ms, info.layout.0, digests)));
+    ManifestName { url: url.to_owned(), model: model.to_owned(), series, number, id }
 }
 
 fn no_archive(model: &str) -> Error {

@@ -104,6 +104,17 @@ impl Model {
         copy.and_then(|it| it.origin).or(earlier.map(|&(series, _)| ArchiveOrigin { series, number }))
     }
 
+    /// If a version is only a copy: its origin, and the id of the manifest that it was restored from.
+    pub(super) fn original_of(&self, number: u64) -> Option<(ArchiveOrigin, Hash)> {
+        let copy = self.forebears.as_ref()?.copies.get(&number)?;
+        copy.origin.zip(copy.copy_of)
+    }
+
+    /// The model's earlier series, oldest first, each with the last number that this cluster can have put there.
+    pub(super) fn ended_series(&self) -> impl DoubleEndedIterator<Item = (u64, u64)> {
+        self.forebears.iter().flat_map(|it| it.series.iter().copied())
+    }
+
     /// The origin of a removed version, unless the model still has another copy of that.
     pub fn origin_removed_with(&self, number: u64) -> Option<ArchiveOrigin> {
         let origin = self.origin_of(number);

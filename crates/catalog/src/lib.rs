@@ -8,6 +8,7 @@
 
 mod archive;
 mod archived_pins;
+mod archived_sources;
 mod bids;
 mod command;
 mod copies;

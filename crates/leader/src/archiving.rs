@@ -8,12 +8,13 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{Hash, NodeId, Result, Scope, timing::NODE_DEAD_AFTER};
+use reshard_base::{Error, Hash, NodeId, Result, Scope, timing::NODE_DEAD_AFTER};
 
 use super::{Action, Pending, Step, Ticket, nodes::Nodes, repair::Repair};
 use reshard_catalog::{Archive, Command, Model, Version};
 use reshard_wire::{
-    ArchiveStatus, Peer, Time,
+    ArchiveStatus, Peer, Placed, Time,
+    change::{ArchiveChange, Change},
     message::{ArchiveOrder, ArchivePart, ArchivedExtent, ManifestName, Uploaded},
 };
 
@@ -326,6 +327,35 @@ fn can_read(step: &Step, nodes: &Nodes, version: &Version, index: u32) -> bool {
     let may_give =
         |id| nodes.silence(step, id) <= NODE_DEAD_AFTER && !nodes.lacks(id, version.state_of(index).id);
     version.extents[index as usize].whole_holders().any(may_give)
+}
+
+/// Holds back a change that takes a model's bucket away while repair may need it. The catalog keeps no earlier URL.
+pub(super) fn check_change(step: &Step, nodes: &Nodes, repair: &Repair, change: &Change) -> Result<()> {
+    let Change::Configure { model: name, archive: Some(change), .. } = change else { return Ok(()) };
+    let Some(model @ Model { archive: Some(archive), .. }) = step.catalog.models.get(name) else {
+        return Ok(());
+    };
+    let old = &archive.settings.url;
+    if let ArchiveChange::Set { url, .. } = change
+        && url.as_ref().is_none_or(|url| url == old)
+    {
+        return Ok(());
+    }
+    let needs_bucket = |version: &&Version| {
+        let is_wanted = |(index, placed): (u32, &Placed)| {
+            let extent = version.state_of(index).id;
+            !placed.holders.iter().any(|id| nodes.serves(step, *id, extent))
+                && repair.may_mend(step, nodes, extent, placed.holders)
+        };
+        (0..).zip(&*version.extents).any(is_wanted) && step.catalog.may_be_in_archive(version.info.publish)
+    };
+    model.visible().find(needs_bucket).map_or(Ok(()), |Version { info, .. }| {
+        Err(Error::unavailable(format!(
+            "version {} of model {name:?} has no copy within reach, and repair may need {old} for it; wait for that, or \
+             `rm` the version",
+            info.number
+        )))
+    })
 }
 
 /// The upload that a model goes on with. A version that can't be read waits behind those that can.

@@ -409,6 +409,7 @@ impl State {
             }
             Change { request, change } => {
                 self.nodes.check_change(step, &change)?;
+                archiving::check_change(step, &self.nodes, &self.repair, &change)?;
                 let pending = match change {
                     reshard_wire::change::Change::RemoveNode(node) => Pending::RemoveNode(node, Some(call)),
                     _ => Pending::Reply(call),

@@ -212,7 +212,7 @@ impl Repair {
     /// Whether any store has files of the extent that repair has yet to try, or an archive has the extent.
     pub fn may_mend(&self, step: &Step, nodes: &Nodes, extent: ExtentId, holders: Holders) -> bool {
         let sources = nodes.sources(step, extent, holders);
-        (!sources.is_empty() || step.catalog.is_archived(extent.publish))
+        (!sources.is_empty() || step.catalog.may_be_in_archive(extent.publish))
             && !self.has_failed(step, nodes, extent, &sources)
     }
 
@@ -525,7 +525,7 @@ impl Repair {
         }
         let sources = sources.clone();
         let just_failed = |loss: &Loss| loss.sources == sources && step.now < loss.when + REST_AFTER_LOSS;
-        if sources.is_empty() && !catalog.is_archived(extent.publish)
+        if sources.is_empty() && !catalog.may_be_in_archive(extent.publish)
             || self.losses.get(&extent).is_some_and(just_failed)
         {
             return None;

@@ -119,6 +119,7 @@ fn repair_of(sequence: u64) -> RepairOrder {
         min_room_bytes: 0,
         hopeless_for: None,
         archived: None,
+        more_archived: Vec::new(),
     }
 }
 
@@ -617,6 +618,7 @@ async fn a_drains_copy_is_refused_where_it_would_take_the_publishes_room() {
             archived,
             lacks_only_deltas,
             min_room_bytes,
+            more_archived: Vec::new(),
             hopeless_for: None,
         };
         let error = rig.store.repairer.repair(&session(), &order).await.unwrap_err();

@@ -40,6 +40,9 @@ pub struct RepairOrder {
     /// The extent in an archive, or an earlier state of its chain, for when the sources fall short.
     #[serde(default)]
     pub archived: Option<Box<crate::message::ArchivedExtent>>,
+    /// Other places in the archive that may have one of those, best first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub more_archived: Vec<crate::message::ArchivedExtent>,
     /// Whether the store should have all but the last few deltas. Those are too short to wait for a pause between syncs.
     #[serde(default)]
     pub lacks_only_deltas: bool,

@@ -32,6 +32,9 @@ pub(crate) fn order_copy(
 ) {
     let catalog = step.catalog;
     let version = catalog.version_of(id.publish).expect("the caller has looked it up");
+    // A bucket that is silent would hold up a copy that the stores can make by themselves.
+    let needs_archive = sources.iter().all(|it| it.has != Has::Sound);
+    let mut archived = needs_archive.then(|| catalog.archived_sources(id)).into_iter().flatten();
     let order = RepairOrder {
         id,
         digest: version.extents[id.index as usize].digest,
@@ -39,11 +42,8 @@ pub(crate) fn order_copy(
         sources: sources.iter().map(|source| catalog.address(source.store)).collect(),
         wanted_for: since.map_or(Duration::MAX, |since| step.now.saturating_sub(since)),
         insists,
-        // A bucket that is silent would hold up a copy that the stores can make by themselves.
-        archived: catalog
-            .archived_source(id)
-            .filter(|_| sources.iter().all(|it| it.has != Has::Sound))
-            .map(Box::new),
+        archived: archived.next().map(Box::new),
+        more_archived: archived.collect(),
         lacks_only_deltas,
         min_room_bytes,
         hopeless_for,

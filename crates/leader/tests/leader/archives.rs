@@ -1,12 +1,14 @@
 //! Which versions are archived, what retention keeps for that, and how the leader has them uploaded.
 
-use reshard_base::{Error, ErrorKind::*, Hash, Result, Scope};
+use reshard_base::{Era, Error, ErrorKind::*, Hash, Result, Scope};
 use reshard_catalog::{Command, Commit, Outcome};
 use reshard_leader::Event;
 use reshard_wire::{
     ArchiveStatus, ExtentId, PublishId, PublishOptions, VersionState,
     change::{ArchiveChange, Change},
-    message::{ArchiveOrder, ArchivePart, CatalogRequest, CatalogResponse, Uploaded},
+    message::{
+        ArchiveDescent, ArchiveOrder, ArchiveOrigin, ArchivePart, CatalogRequest, CatalogResponse, Uploaded,
+    },
 };
 
 use crate::{
@@ -294,8 +296,64 @@ fn repair_of_a_later_version_is_offered_the_archived_one_that_it_may_rest_on() {
     rig.save_next(3, Default::default());
     rig.upload_all();
     let [second, third] = [1, 2].map(|sequence| ExtentId::from((FIRST.group, sequence, 0)));
-    let offered = rig.catalog.archived_source(third).map(|it| (it.manifest.number, it.state.id));
-    assert_eq!((offered, rig.catalog.is_archived(third.publish)), (Some((2, second)), false));
+    let offered = rig.catalog.archived_sources(third).first().map(|it| (it.manifest.number, it.state.id));
+    assert_eq!((offered, rig.catalog.may_be_in_archive(third.publish)), (Some((2, second)), false));
+}
+
+#[test]
+fn after_a_force_repair_looks_for_a_version_that_only_the_lost_voters_knew_to_be_archived() {
+    for is_set_again in [false, true] {
+        let mut rig = Rig::archiving(0, 1);
+        rig.save_next(1, Default::default());
+        let survivor = rig.catalog.clone();
+        rig.make(Change::Archive { model: MODEL.into(), version: 1 }).unwrap();
+        rig.tick(1);
+        let pushed = rig.upload_all().pop().unwrap().manifest;
+        rig.catalog = survivor;
+        rig.catalog.force(Era { number: 1, forced_at_us: 0 }, []);
+        rig.change_leader();
+        if is_set_again {
+            rig.make(configure(URL, 0, 2)).unwrap();
+            assert!(!rig.existing().contains(&1), "only the version that repeats it is left");
+        }
+        rig.pass(5, &[1, 2, 3].map(|store| report(store, false)));
+        assert_eq!((rig.status().health(), rig.status().unreadable), ("unknown", vec![]));
+        let order = rig.last_repair.take().unwrap();
+        assert_eq!((order.archived.unwrap().manifest, order.more_archived), (pushed, vec![]));
+    }
+}
+
+#[test]
+fn repair_is_offered_every_series_that_may_have_a_version_and_the_original_of_a_copy() {
+    let mut rig = Rig::archiving(1, 1);
+    let (origin, id) = (ArchiveOrigin { series: 9, number: 1 }, Hash::of(b"original"));
+    let descent = ArchiveDescent { origin: Some(origin), copy_of: Some(id), ..Default::default() };
+    rig.save_next(1, PublishOptions { restored: Some(descent.into()), ..pinned("best") });
+    for series in 2..=3 {
+        rig.catalog.stop_archives();
+        rig.make(configure(URL, 1, series)).unwrap();
+    }
+    let sources = rig.catalog.archived_sources(ExtentId { publish: FIRST, index: 0 });
+    assert_eq!(Vec::from_iter(sources.iter().map(|it| it.manifest.series)), [9, 2, 1]);
+    assert_eq!(sources[0].manifest.id, id);
+}
+
+#[test]
+fn a_model_leaves_its_bucket_only_once_repair_has_no_use_for_that() {
+    let mut rig = Rig::archiving(1, 1);
+    rig.save_next(1, Default::default());
+    rig.upload_all();
+    rig.pass(5, &[1, 2, 3].map(|store| report(store, false)));
+    let ask = |rig: &mut Rig, change| {
+        rig.ask(CatalogRequest::Change { request: rig.catalog.changes_made().into(), change })
+    };
+    for change in [configure("s3://other", 1, 2), change(ArchiveChange::Stop)] {
+        assert_refused(ask(&mut rig, change), Unavailable, URL);
+    }
+    ask(&mut rig, configure(URL, 2, 2)).unwrap();
+    rig.answer(1, Ok(()));
+    rig.pass(1, &[report(1, true)]);
+    ask(&mut rig, configure("s3://other", 1, 2)).unwrap();
 }
 
 #[test]
@@ -344,7 +402,7 @@ fn a_revert_is_due_and_repair_can_take_it_from_the_archive() {
     rig.upload_all();
     rig.make(Change::Unpin { model: MODEL.into(), name: "good".into() }).unwrap();
     assert_eq!(
-        (rig.existing(), rig.archive().newest, rig.catalog.is_archived(FIRST)),
+        (rig.existing(), rig.archive().newest, rig.catalog.may_be_in_archive(FIRST)),
         (vec![2, 3], Some(3), true)
     );
 }
@@ -651,8 +709,8 @@ fn a_version_whose_push_finds_it_removed_is_skipped_and_stays_a_source_for_repai
     rig.handle(Event::Uploaded(ticket, Ok(Uploaded { is_removed: true, ..Default::default() })));
     rig.tick(1);
     assert!(rig.archive().skipped[0].reason.contains("as removed") && rig.uploads.is_empty());
-    let source = rig.catalog.archived_source(ExtentId { publish: FIRST, index: 0 });
-    assert_eq!(source.map(|it| it.manifest.number), Some(1));
+    let source = rig.catalog.archived_sources(ExtentId { publish: FIRST, index: 0 });
+    assert_eq!(source.first().map(|it| it.manifest.number), Some(1));
 }
 
 #[test]

@@ -11,7 +11,6 @@ use reshard_session::Session;
 use reshard_wire::{
     Durability,
     chain::{Ancestor, Condition, Link, State},
-    message::ArchivedExtent,
     salvage::RepairOrder,
 };
 use tokio::time::{Instant, timeout};
@@ -140,11 +139,9 @@ impl Repairer {
             }
             let _turn = self.copying.turn(order.id).await;
             self.compactor.check_room(order).await?;
-            Ok(match (self.obtain(goal, sources()).await, &order.archived) {
-                (Err(fault), Some(archived)) => {
-                    Box::pin(self.fall_back(goal, fault, archived, sources())).await
-                }
-                (result, _) => result,
+            Ok(match self.obtain(goal, sources()).await {
+                Err(fault) => Box::pin(self.fall_back(goal, fault, order, sources)).await,
+                obtained => obtained,
             })
         };
         let chain = self.chains.unless_disk(|disk| disk.hangs, work).await?.map_err(|fault| match fault {
@@ -161,26 +158,34 @@ impl Repairer {
     }
 
     /// Takes the goal from the archive, or else a state that the sources' deltas may lead on from.
-    async fn fall_back(
+    async fn fall_back<'a>(
         self: &Arc<Self>,
         goal: Goal,
-        fault: Fault,
-        archived: &ArchivedExtent,
-        sources: Sources<'_>,
+        mut fault: Fault,
+        order: &RepairOrder,
+        sources: impl Fn() -> Sources<'a>,
     ) -> Result<Chain, Fault> {
-        let _anchor = self.chains.index.lock().anchor(archived.state.id);
-        if matches!(fault, Fault::Failed(_)) || self.settled(goal, archived.state).await?.is_some() {
-            return Err(fault);
-        }
-        match (self.copy_archived(archived, goal.durability).await, fault) {
-            (Ok(()), _) => self.obtain(goal, sources).await,
-            // A store that didn't answer may still have what the archive lacks.
-            (Err(Fault::Absent(_)), silence @ Fault::Unreachable(_)) => Err(silence),
-            (Err(fault), _) => {
-                tracing::warn!(?fault, "{} can't be taken from the archive", archived.state.id);
-                Err(fault)
+        for archived in order.archived.as_deref().into_iter().chain(&order.more_archived) {
+            let _anchor = self.chains.index.lock().anchor(archived.state.id);
+            if matches!(fault, Fault::Failed(_)) || self.settled(goal, archived.state).await?.is_some() {
+                break;
+            }
+            match self.copy_archived(archived, goal.durability).await {
+                Ok(()) => return self.obtain(goal, sources()).await,
+                Err(absence @ Fault::Absent(_)) => {
+                    tracing::info!(?absence, "{} isn't in this place of the archive", archived.state.id);
+                    // A store that didn't answer may still have what the archive lacks.
+                    if !matches!(fault, Fault::Unreachable(_)) {
+                        fault = absence;
+                    }
+                }
+                Err(fault) => {
+                    tracing::warn!(?fault, "{} can't be taken from the archive", archived.state.id);
+                    return Err(fault);
+                }
             }
         }
+        Err(fault)
     }
 
     /// Takes a state's chain from the first of its holders that can give it, or else the end of the chain from the

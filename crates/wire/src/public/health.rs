@@ -26,13 +26,13 @@ pub fn risk_of_few_voters(count: usize) -> Option<&'static str> {
 }
 
 impl ClusterStatus {
-    /// `healthy`, `degraded`, `unknown` or `unreadable`.
+    /// `healthy`, `degraded`, `unknown` or `unreadable`. The last is said only once the list of such versions is complete.
     pub fn health(&self) -> &'static str {
-        match (self.extents_with_no_copy, self.extents_unreported, self.problems().len()) {
+        match (self.extents_unreported, self.extents_with_no_copy, self.problems().len()) {
             (0, 0, 0) => "healthy",
             (0, 0, _) => "degraded",
-            (0, ..) => "unknown",
-            _ => "unreadable",
+            (0, ..) => "unreadable",
+            _ => "unknown",
         }
     }
 

@@ -126,6 +126,7 @@ async fn readers_and_stagers_can_not_write_store_or_vote() {
             store: holder,
             order: reshard_wire::salvage::RepairOrder {
                 archived: None,
+                more_archived: Vec::new(),
                 insists: false,
                 lacks_only_deltas: false,
                 min_room_bytes: 0,

@@ -321,6 +321,7 @@ fn store_requests(known: &Known) -> Vec<StoreRequest> {
         wanted_for: Default::default(),
         insists: false,
         archived: None,
+        more_archived: Vec::new(),
         lacks_only_deltas: false,
         min_room_bytes: 0,
         hopeless_for: None,
