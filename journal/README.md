@@ -224,6 +224,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [jax](jax.md) | A JAX worker patches host arrays, and makes a new tree from them. | |
 | [adapter-slots](adapter-slots.md) | vLLM takes a version as an adapter's path, and its workers keep it in nameless files. | |
 | [frozen-parts](frozen-parts.md) | A version names the modules that it leaves out, and a reload passes them over. | |
+| [one-sequence](one-sequence.md) | Every load holds, asks the catalog and writes, and engines that share experts vote between their steps. | |
 | [vllm-core](vllm-core.md) | vLLM's core sets the label, clears the caches, and serves while an update waits. | |
 | [trl-and-verl](trl-and-verl.md) | Each adapter is a subclass that chooses reshard's engine for vLLM. | |
 | [following](following.md) | A follower in Rust drives three routes that every engine's plugin serves, and the leader leases turns. | |

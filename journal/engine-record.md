@@ -61,7 +61,7 @@ Of 51 signals for a writing rank, 49 came inside the write.
 | Find | Outcome |
 |---|---|
 | [Two HTTP processes mixed the steps of their updates.](bugs/two-http-processes-mix-their-updates.md) | Fixed |
-| [A request that needed a version was answered by weights that were none.](bugs/request-that-needs-a-version-gets-none.md) | Fixed |
+| [A request that needed a version was answered by weights that were none.](bugs/needs-version-is-answered-from-discarded-weights.md) | Fixed |
 | [A new HTTP process of SGLang waited for a warm-up that couldn't end.](bugs/new-sglang-process-waits-for-a-warm-up-that-cannot-end.md) | Fixed |
 | The first fix for [a cache outside the model](bugs/live-map-misses-a-cache-outside-the-model.md) left 17 of 24 small loaders stale. | The rule was replaced, and all 24 are right. |
 | A search of both engines' loaders found such a cache in SGLang's DeepSeek-OCR. That model wasn't run. | It gets no map. |

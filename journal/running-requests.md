@@ -66,4 +66,4 @@ With `keep`, the first token comes after the staging, the pause and two steps in
   In f32 the same mixture and pipeline were within 0.00001 for all 46 answers, 33 of them across a load, under faults and rollbacks.
   With no engine at all, transformers in bf16 picked other experts than in f32 for 61 of 4,800 tokens. Those were off by up to 1.03, and the others by up to 0.12.
 - **SGLang's ranks have no use for the [vote](one-vote-for-replicas.md).** The follower chooses the version, in Rust, and one message gives it to all ranks, each of which refuses any other. They can't wait for each other either, since a pipeline's stages get a call one after the other.
-- Under `finish`, a request that vLLM has preempted for lack of memory waits in the queue, so it can span versions. Its labels say so. SGLang's finished on one version in all of 210 answers, with a preemption forced every seven steps.
+- Under `finish`, a request that vLLM had preempted [could span versions](bugs/preempted-request-spans-versions-under-finish.md). SGLang's finished on one version in all of 210 answers, with a preemption forced every seven steps.

@@ -45,7 +45,7 @@ Data-parallel engines of a mixture step together, and each has some of the exper
 loads would use both versions, and cache the result. Such an engine therefore refuses to load while its group runs, unless it is paused. Refusing whenever it
 isn't paused would shut out TRL, whose server is idle and never paused. If a request arrives between two engines' loads, the second refuses, and the send raises.
 
-This comes from reading. vLLM's CPU communicator lacks `all_gatherv`, so such a server fails at its first request here, and the test uses a stand-in for the core.
+That was wrong twice: the first engine kept what it had loaded, and engines behind other servers were never asked. [A vote](one-sequence.md) has replaced the refusal.
 
 ## Several replicas behind one address
 

@@ -35,3 +35,6 @@ One listing of the readers when other workers answer.
 ## Since then
 
 What is left is not fixed. It is a limit of the [fault model](../../docs/guarantees.md#the-fault-model). [A review](../reviewing-the-fault-model.md) names the passing test that has replaced the expected failure.
+
+TRL's trainer now also checks the labels of its samples, so a hidden replica can't give it any: see `test_samples_of_a_replica_that_a_balancer_has_hidden_are_refused` in `python/tests/stacks/test_trl.py`.
+A setting for the number of replicas was weighed again and left out. Whoever knows that number can already give it to `wait_applied`, and the default would stay as it is.

@@ -15,10 +15,11 @@ from http import HTTPStatus
 from typing import Any, NamedTuple, Protocol
 
 from ._engines import access, first_tokens, least_step, progress
-from ._engines.asgi import App, Receive, Scope, Send, body_of, fields_of, reply, route_of
+from ._engines.asgi import App, Receive, Scope, Send, answering, body_of, fields_of, reply, route_of
 from ._engines.exclusion import exclusively
 from ._engines.least_step import NEEDS_VERSION
 from ._engines.readiness import Loaded, Note, Readiness, is_hung
+from ._engines.sequence import Superseded
 from ._engines.shared import SharedQuestion
 from ._engines.starting import OWN_CALL, STARTS_EMPTY
 from ._errors import Conflict, Timeout
@@ -125,8 +126,8 @@ class Followed(ABC):
 
     def __init__(self, app: App, optional: bool = False) -> None:
         self._app, self._readiness = app, Readiness(optional)
-        #: Whether the engine still has the random weights of `--load-format reshard`.
-        self._is_empty = STARTS_EMPTY in os.environ
+        #: Whether the engine is to have only a follower's versions, and hasn't had one yet.
+        self._awaits_first = not optional
         self._staged: Update | None = None
         self._updating = asyncio.Lock()
         self._engine_id: str | None = None
@@ -143,16 +144,26 @@ class Followed(ABC):
         """A name that all processes of this server get, and no other's. Only one then updates at a time."""
         return None
 
+    def _starts_empty(self, scope: Scope) -> bool:
+        """Whether the engine has random weights until its first version."""
+        return False
+
+    def _check_turns(self, scope: Scope) -> None:  # noqa: B027
+        """Raise if this server can't load in a turn of its own."""
+
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         # Of two such middlewares, the outer one decides.
-        if scope["type"] == "http" and scope.setdefault("reshard", self) is self:
-            route = route_of(scope)
-            if route in ("/reshard/status", "/reshard/stage", "/reshard/apply") and scope["method"] == "POST":
+        if scope["type"] != "lifespan" and scope.setdefault("reshard", self) is self:
+            route, method = route_of(scope), scope.get("method")
+            if route in ("/reshard/status", "/reshard/stage", "/reshard/apply") and method == "POST":
                 return await reply(send, *await self._serve(route, scope, fields_of(await body_of(receive))))
             why = self._why_unready if route in self.health_paths else self._why_refused
             if reason := await why(scope):
                 answer = {"status": "not_ready", "reason": "reshard", "message": reason}
-                return await reply(send, HTTPStatus.SERVICE_UNAVAILABLE, answer)
+                return await reply(answering(scope, send), HTTPStatus.SERVICE_UNAVAILABLE, answer)
+            if self._is_early(scope) and self._starts_empty(scope):
+                # The answer's labels decide, so that the routes which compute nothing stay open.
+                scope["headers"] = [*scope["headers"], (NEEDS_VERSION.encode(), b"1")]
         await self._app(scope, receive, send)
 
     async def _serve(
@@ -167,6 +178,8 @@ class Followed(ABC):
             return HTTPStatus.BAD_REQUEST, {"reshard_error": f"the engine can't be followed: {error}"}
         try:
             return HTTPStatus.OK, await answer
+        except Superseded as error:
+            return HTTPStatus.CONFLICT, {"reshard_error": str(error), "instead": error.version}
         except Conflict as error:
             return HTTPStatus.CONFLICT, {"reshard_error": str(error)}
         except Exception as error:
@@ -227,6 +240,8 @@ class Followed(ABC):
     async def _apply(
         self, engine: Engine, scope: Scope, update: Update, start_by_ms: int | None
     ) -> dict[str, Any]:
+        if start_by_ms is not None:
+            self._check_turns(scope)
         async with self._alone(scope, update):
             if start_by_ms is not None and _ms(time.monotonic()) > start_by_ms:
                 raise Timeout("the call to load it came after the replica's turn")
@@ -243,12 +258,19 @@ class Followed(ABC):
                 first_tokens.note(str(update.version))
             return {"pause_s": time.monotonic() - start, "recomputed_tokens": recomputed or 0}
 
+    def _is_early(self, scope: Scope) -> bool:
+        """Whether the request may compute, and the engine may not have had its first version."""
+        self._awaits_first &= not self._readiness.has_a_version()
+        is_own = OWN_CALL.encode() in dict(scope["headers"])
+        return self._awaits_first and not is_own and scope.get("method") not in ("GET", "HEAD", "OPTIONS")
+
     async def _why_refused(self, scope: Scope) -> str | None:
         headers = dict(scope["headers"])
         if least_step.HEADER.encode() in headers and not self._checks_steps:
             return "this engine's adapter can't tell an answer's step, so leave X-Reshard-Min-Step out"
-        self._is_empty &= not self._readiness.has_a_version()
-        is_early = self._is_empty and scope["method"] == "POST" and OWN_CALL.encode() not in headers
+        if least_step.MODELS.encode() in headers and not self._checks_steps:
+            return "this engine's adapter can't tell an answer's model, so leave X-Reshard-Model out"
+        is_early = self._is_early(scope) and STARTS_EMPTY in os.environ
         if not (is_early or NEEDS_VERSION.encode() in headers) or self._readiness.has_a_version():
             return None
         # Another process may have loaded one.

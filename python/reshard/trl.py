@@ -31,9 +31,9 @@ from reshard._following import Running, running_of
 from reshard.vllm._gathered import has_layers_of_peft
 from reshard.vllm._gathered_source import GatheredSource
 from reshard.vllm._precision import Precision
-from reshard.vllm._publishing import Files, Publishing
+from reshard.vllm._publishing import Files, Kept, Publishing
 from reshard.vllm._questions import patience, served_format
-from reshard.vllm._samples import insist_on_a_version, insist_on_the_last_sync, insisting_loop
+from reshard.vllm._samples import Demands, insist_on_a_version, insist_on_the_last_sync, insisting_loop
 from reshard.vllm.trainer import ReshardTrainerInitInfo, TrainerEngine
 
 Trainer = TypeVar("Trainer")
@@ -81,7 +81,8 @@ class Fleet:
 
     Attributes:
         model: The model's name in the store.
-        replicas: How many must have each version before training goes on. With 0, nothing waits.
+        replicas: How many must have each version before training goes on. No other answers until it has.
+            With 0, nothing waits.
         dtype: What they compute in. f32 weight matrices are published in it.
         quantize: The format that they serve, as a `Publisher` takes it.
         frozen: The modules that the trainer may lack, and that they then keep.
@@ -230,6 +231,7 @@ class _FleetSender(_Ending):
     def __init__(self, trainer: Any, fleets: Sequence[Fleet], url: str | None, timeout: float | None) -> None:
         super().__init__(trainer)
         self._fleets, self._url, self._timeout = fleets, url, timeout
+        self._kept, self.demands = Kept(), Demands([it.model for it in fleets])
 
     def on_train_end(self, *_: Any, **__: Any) -> None:
         """It also frees the snapshots. A later sync opens new publishers."""
@@ -247,6 +249,8 @@ class _FleetSender(_Ending):
                     first.store._wait_for_replicas(fleet.model, version, fleet.replicas, self._timeout)
 
         first.call("wait for the replicas").agree(wait)
+        if all(it.replicas for it in self._fleets):
+            self.demands.note_sync(min(versions), self._step)
 
     # The model is wrapped and sharded only once training has begun.
     @functools.cached_property
@@ -257,7 +261,7 @@ class _FleetSender(_Ending):
             options |= {"quantize": fleet.quantize, "frozen": fleet.frozen}
             options["allow_nonfinite"] = fleet.allow_nonfinite
             init = ReshardTrainerInitInfo(fleet.model, self._url, self._timeout, publisher=options, rank=rank)
-            publishings.append(Publishing(init, source))
+            publishings.append(Publishing(init, source, kept=self._kept))
             publishings[-1].keywords_for = _merging
             publishings[-1].files = Files(self._tokenizer_files, self._tokenizer_mark)
         return publishings
@@ -296,7 +300,9 @@ def _taking_turns(trainer: type[Any], sender_of: Callable[[Any], _FleetSender]) 
             sender.send()
             if isinstance(client := getattr(generation, "vllm_client", None), _ClientToBe):
                 generation.vllm_client = VLLMClient(**client.keywords)
-                insist_on_a_version(generation.vllm_client, sender._timeout)
+                insist_on_a_version(
+                    generation.vllm_client, sender.demands, client.uses_logprobs, sender._timeout
+                )
 
         generation.sync_weights = sync_weights
 
@@ -316,7 +322,9 @@ def _asynchronous(trainer: type[Any], sender_of: Callable[[Any], _FleetSender]) 
         self.weight_transfer, self._fleet_sender = None, sender_of(self)
         # Only the main process has a worker, and one of the user's own may make its requests otherwise.
         if loop := getattr(self.rollout_worker, "_loop_cls", None):
-            self.rollout_worker._loop_cls = functools.partial(insisting_loop, loop)
+            self.rollout_worker._loop_cls = functools.partial(
+                insisting_loop, loop, self._fleet_sender.demands
+            )
 
     def _sync_weight_merged(self: Any, start: float) -> tuple[float, float, float]:
         self._fleet_sender.send()
@@ -337,13 +345,14 @@ class _ClientToBe:
     """Stands for TRL's client while a trainer is made."""
 
     def __init__(self, **keywords: Any) -> None:
-        self.keywords = keywords
+        self.keywords, self.uses_logprobs = keywords, False
 
     def _check_weight_transfer(self, device: torch.device) -> None:
         pass
 
     def get_server_info(self) -> dict[str, Any]:
-        """How the manual says to start the replicas."""
+        """TRL asks only if it trains with the replicas' log-probabilities. Requests then demand these."""
+        self.uses_logprobs = True
         return {"model_config": {"logprobs_mode": "processed_logprobs", "return_sampling_mask": False}}
 
 

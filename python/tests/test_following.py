@@ -7,6 +7,7 @@ import itertools
 import json
 import os
 import subprocess
+import tempfile
 import time
 
 import numpy as np
@@ -16,6 +17,7 @@ from toy_engine import SIZE, ToyServer
 
 import reshard
 from reshard._engines import progress, readiness
+from reshard._engines.sequence import Superseded
 
 
 def until(condition):
@@ -309,6 +311,49 @@ def test_a_second_follower_with_another_aim_waits_for_the_first(store, model, re
         second = store.follow(model, server.url, pin="old")
         assert "another follower" in until(lambda: second.status().error) and server.applied == [2]
     assert second.wait(1) == 1
+
+
+def test_a_follower_takes_the_version_that_its_engines_partners_wait_with(store, model, replica):
+    server, apply = replica(), ToyServer.apply
+
+    async def unless_partners_wait(update):
+        if update.version == 1:
+            for value in (2, 3):
+                await asyncio.to_thread(publish, store, model, value)
+            raise Superseded(2)
+        await apply(server, update)
+
+    server.apply = unless_partners_wait
+    publish(store, model, 1)
+    assert store.follow(model, server.url).wait(3) == 3 and server.applied == [2, 3]
+
+
+def test_a_follower_that_has_found_reshard_up_finds_its_successor(
+    model, replica, command, monkeypatch, request
+):
+    # pytest's own folders have names too long for a Unix socket.
+    request.addfinalizer((folder := tempfile.TemporaryDirectory(prefix="reshard-")).cleanup)
+    monkeypatch.delenv("RESHARD_URL", raising=False)
+    monkeypatch.setenv("RESHARD_RUNTIME_DIR", f"{folder.name}/run")
+
+    @contextlib.contextmanager
+    def up(name):
+        words = [*COMMAND, "up", "--json", "--dir", f"{folder.name}/{name}"]
+        with subprocess.Popen(words, stdout=subprocess.PIPE) as process:
+            try:
+                with reshard.connect(json.loads(process.stdout.readline())["url"]) as store:
+                    yield store
+            finally:
+                process.terminate()
+
+    with up("first") as store:
+        publish(store, model, 7)
+        command(model, "--engine", (server := replica(store)).url)
+        until(lambda: (server.weights == 7).all())
+    with up("second") as store:
+        server.move_to(store)
+        publish(store, model, 8)
+        until(lambda: (server.weights == 8).all())
 
 
 def test_mistakes_are_named(store, model, replica, command):

@@ -118,6 +118,14 @@ def test_a_request_that_needs_a_version_gets_no_token_of_weights_that_are_none(s
     assert status == 200 and body.count("token") == 1 and "needs a version" in body
 
 
+def test_a_request_that_names_its_models_gets_no_token_of_another():
+    needs = {"headers": [(least_step.MODELS.encode(), b"policy, policy-fp8")]}
+    ours, theirs = (NEW._replace(model=it) for it in ("policy-fp8", "last-run"))
+    assert outcome(request(generating(ours), **needs)) == (200, "done")
+    status, body = outcome(request(generating(ours, theirs), **needs))
+    assert status == 503 and "last-run" in body
+
+
 def test_a_stream_that_names_its_events_names_the_error_too():
     async def app(scope, receive, send):
         await send({"type": "http.response.start", "status": 200, "headers": EVENTS})

@@ -1,5 +1,6 @@
 """Each version's way from `publish` to its replicas, as `reshard trace` gives it."""
 
+import contextlib
 import json
 import subprocess
 import sys
@@ -73,6 +74,59 @@ def test_a_killed_reader_is_listed_as_dead(store, model, node):
             worker.kill()
     (death,) = until(lambda: command("show", model)["deaths"], "the death")
     assert (death["name"], death["version"], death["absence"]) == ("other", 1, "died")
+
+
+FOLLOWED = """
+import sys, reshard
+store = reshard.connect()
+ranks = store._listing(sys.argv[1], "engine", is_followed=True)
+ranks.set(1)
+follower = store.follow(sys.argv[1], sys.argv[2])
+print(follower.wait(1), flush=True)
+sys.stdin.read()
+"""
+
+
+def test_an_engine_that_dies_with_its_follower_is_one_death(store, model):
+    with (
+        contextlib.closing(ToyServer(store)) as server,
+        store.writer(model, [Shard("w", server.weights + 1)]) as writer,
+    ):
+        writer.publish()
+        words = [sys.executable, "-c", FOLLOWED, model, server.url]
+        with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as pod:
+            try:
+                assert pod.stdout.readline() == b"1\n"
+                store.wait_applied(model, 1, names=["engine"])
+                server.may_apply.clear()
+                writer.publish().wait()
+                replica_that(model, lambda it: it["phase"] == "paused")
+            finally:
+                pod.kill()
+        replica_that(model, lambda it: it["absence"] == "died")
+        until(lambda: "engine" not in [it.name for it in store.readers(model)], "the end of the engine")
+        assert len(command("show", model)["deaths"]) == 1
+
+
+def test_an_engine_with_two_followers_is_one_replica(store, model):
+    def counted() -> list[str]:
+        """Those of a new version, once the leader has heard of the second follower."""
+        second.wait(writer.publish().wait())
+        replicas = command("show", model)["timeline"]["replicas"]
+        names = [it["name"] for it in replicas if it["is_counted"] and it["is_followed"]]
+        return names if "second" in names else []
+
+    with (
+        contextlib.closing(ToyServer(store)) as server,
+        store.writer(model, [Shard("w", server.weights + 1)]) as writer,
+        store.follow(model, server.url, name="first") as first,
+    ):
+        first.wait(writer.publish().wait())
+        with store.follow(model, server.url, name="second") as second:
+            until(lambda: "taken the engine over" in (first.status().error or ""), "the first's refusal")
+            until(lambda: counted() == ["second"], "one replica")
+        last = first.wait(writer.publish().wait())
+        assert server.applied == list(range(1, last + 1))
 
 
 def test_a_follower_tells_of_its_pause_its_first_token_and_its_engine(store, model, monkeypatch):

@@ -1,15 +1,18 @@
 //! `reshard follow`.
 
-use std::num::NonZeroU32;
+use std::{num::NonZeroU32, pin::pin, time::Duration};
 
-use reshard_base::Result;
-use reshard_client::Selector;
+use reshard_base::{
+    Result,
+    timing::{FOLLOWER_REPORTS_EVERY, PATIENCE},
+};
+use reshard_client::{Selector, Store};
 use reshard_follow::{DEFAULT_MAX_BEHIND, Follower, Options, Running};
 use tokio::sync::OnceCell;
 
 use crate::{
     client::{Client, parse_selector},
-    logs, runtime,
+    files, logs, runtime,
 };
 
 #[derive(clap::Args)]
@@ -44,22 +47,35 @@ pub async fn follow(args: FollowArgs) -> Result<()> {
     let FollowArgs { model, engine, pin, assume, name, max_behind, max_paused, running, client } = args;
     logs::start("warn,reshard_follow=info", client.format.json);
     let timeout = client.bulk_timeout();
-    let follower = Follower::new(Options {
-        model,
-        pin,
-        engine,
-        assume,
-        name,
-        max_behind,
-        max_paused,
-        running,
-        timeout,
-    })?;
-    let store = OnceCell::new();
-    let connect = || async { store.get_or_try_init(|| client.connect_as("follower")).await.cloned() };
-    let outcome = follower.run(connect, runtime::stop_signal()?).await;
-    if let Some(store) = store.get() {
-        store.close(reshard_base::timing::PATIENCE).await;
+    let options = Options { model, pin, engine, assume, name, max_behind, max_paused, running, timeout };
+    let mut stop = pin!(runtime::stop_signal()?);
+    loop {
+        let (follower, store, mut starts_over) = (Follower::new(options.clone())?, OnceCell::new(), false);
+        let connect = || async { store.get_or_try_init(|| client.connect_as("follower")).await.cloned() };
+        let end = async {
+            tokio::select! {
+                () = &mut stop => {}
+                () = cluster_is_replaced(&follower, &store), if client.url().is_none() => starts_over = true,
+            }
+        };
+        let outcome = follower.run(connect, end).await;
+        if let Some(store) = store.get() {
+            store.close(if starts_over { Duration::ZERO } else { PATIENCE }).await;
+        }
+        if !starts_over {
+            return outcome;
+        }
     }
-    outcome
+}
+
+/// For a follower that has found its cluster through `reshard up`: waits until that is away, and another has its place.
+async fn cluster_is_replaced(follower: &Follower, store: &OnceCell<Store>) {
+    loop {
+        tokio::time::sleep(FOLLOWER_REPORTS_EVERY).await;
+        let Some(store) = store.get().filter(|_| follower.is_cut_off()) else { continue };
+        let announced = reshard_net::runtime_dir().and_then(|it| files::read_url(&it.join("up.url")));
+        if announced.is_ok_and(|url| url.reveal() != store.url().reveal()) {
+            return;
+        }
+    }
 }

@@ -4,7 +4,7 @@
 use std::{
     error::Error as _,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use http_body_util::{BodyExt, Full, Limited};
@@ -63,6 +63,8 @@ pub struct Applied {
 #[derive(Deserialize)]
 struct Failure {
     reshard_error: String,
+    /// The later version that the servers which share this one's experts are waiting to load.
+    instead: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -74,8 +76,12 @@ pub struct Engine {
     client: Client<HttpConnector, Full<Bytes>>,
     url: String,
     options: Options,
+    /// Of two followers with one aim, the engine heeds the one that has started last.
+    started_us: u64,
     /// Whether the engine had another follower when it last said. It forgets that one if it restarts.
     is_second: AtomicBool,
+    /// What the engine has asked for in place of a version that it refused.
+    instead: Mutex<Option<u64>>,
     /// The last that the engine has given.
     challenge: Mutex<String>,
 }
@@ -95,7 +101,9 @@ impl Engine {
             client,
             url,
             options: options.clone(),
+            started_us: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64,
             is_second: AtomicBool::new(false),
+            instead: Mutex::default(),
             challenge: Mutex::default(),
         })
     }
@@ -103,8 +111,10 @@ impl Engine {
     /// Shows the engine that its follower lives, or has it keep its readiness without one.
     pub async fn status(&self, verdict: Verdict, leaving: bool) -> Result<Sighting> {
         let stale = if let Verdict::Stale(version) = verdict { Some(version) } else { None };
-        let (judged, is_second) = (verdict != Verdict::Unknown, self.is_second.load(Relaxed));
-        let body = json!({"stale": stale, "judged": judged, "leaving": leaving, "is_second": is_second});
+        let body = json!({
+            "stale": stale, "judged": verdict != Verdict::Unknown, "leaving": leaving, "is_second": self.is_second(),
+            "started_us": self.started_us,
+        });
         let sighting = self.call("status", body, ENGINE_PATIENCE).await;
         match &sighting {
             Ok(_) => self.is_second.store(false, Relaxed),
@@ -112,6 +122,14 @@ impl Engine {
             Err(_) => {}
         }
         sighting
+    }
+
+    pub fn is_second(&self) -> bool {
+        self.is_second.load(Relaxed)
+    }
+
+    pub fn take_instead(&self) -> Option<u64> {
+        self.instead.lock().take()
     }
 
     pub async fn stage(&self, cluster: u64, version: &VersionInfo) -> Result<Staged> {
@@ -163,7 +181,11 @@ impl Engine {
                  and start it as docs/guides/fleet.md says"
             ))
         };
-        match (status, serde_json::from_slice::<Failure>(&answer).map(|it| it.reshard_error)) {
+        let failure = serde_json::from_slice::<Failure>(&answer);
+        if let Ok(Failure { instead: Some(version), .. }) = failure {
+            *self.instead.lock() = Some(version);
+        }
+        match (status, failure.map(|it| it.reshard_error)) {
             (StatusCode::OK, _) => serde_json::from_slice(&answer).map_err(|_| stranger()),
             (StatusCode::FORBIDDEN, Ok(reason)) => Err(Error::denied(reason)),
             (StatusCode::CONFLICT, Ok(reason)) => Err(Error::conflict(reason)),

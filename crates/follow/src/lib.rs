@@ -34,7 +34,12 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{engine::Engine, lag::MAX_COUNTED, state::State, watching::unless_fatal};
+use crate::{
+    engine::Engine,
+    lag::{Lag, MAX_COUNTED},
+    state::State,
+    watching::unless_fatal,
+};
 
 /// A model keeps four versions by default, so a replica whose own has just gone is unready.
 pub const DEFAULT_MAX_BEHIND: usize = 3;
@@ -66,6 +71,19 @@ pub struct Options {
     pub running: Running,
     /// The longest that staging or loading one version may take.
     pub timeout: Duration,
+}
+
+/// Asks the catalog why a staged version must not be loaded any more. An engine does so after it has waited.
+pub async fn objection(
+    store: &Store,
+    model: &str,
+    pin: Option<&str>,
+    version: u64,
+    timeout: Duration,
+) -> Result<Option<&'static str>> {
+    let mut lag = Lag::new(pin.is_some());
+    lag.note(store.history(model, pin, timeout).await?);
+    Ok(lag.objection(version))
 }
 
 /// One replica's follower. It does nothing until [`Self::run`].
@@ -146,6 +164,11 @@ impl Follower {
     /// How the replica is doing.
     pub fn status(&self) -> Status {
         self.read(State::status)
+    }
+
+    /// Whether the cluster has left its last question unanswered.
+    pub fn is_cut_off(&self) -> bool {
+        self.read(|state| state.cluster_error.is_some())
     }
 
     /// Waits until the replica is ready, and has this version if one is given. Without a pin, a later one will do.

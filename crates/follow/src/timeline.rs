@@ -21,20 +21,28 @@ impl Drop for Unlists<'_> {
 }
 
 impl Follower {
-    /// Opens the line at its first poll, and keeps the replica's version and trouble there.
+    /// Opens the line at its first poll, and keeps the replica's version and trouble there. A follower that waits for
+    /// another has no line, since that one speaks for the replica.
     pub(crate) async fn keep_listed(&self, store: &Store) -> Result<()> {
-        let (options, mut last) = (&self.options, (None, None));
+        let (options, mut last) = (&self.options, None);
         let url = &options.engine[..options.engine.floor_char_boundary(MAX_NAME_BYTES)];
-        let name = options.name.as_deref().unwrap_or(url).to_owned();
+        let name = options.name.as_deref().unwrap_or(url);
         let aim = if options.pin.is_some() { Aim::Pin } else { Aim::Newest };
-        *self.listing.lock() =
-            store.follower_listing(&options.model, name, aim).map(Listing::closing_with_its_store).ok();
+        let open = || store.follower_listing(&options.model, name.to_owned(), aim).ok();
         loop {
-            let news =
-                |state: &crate::State| Some((state.version(), state.status().error)).filter(|it| *it != last);
-            last = self.until(news).await;
-            self.tracer().set_trouble(last.1.as_deref());
-            self.listing.lock().iter().for_each(|listing| listing.set(last.0));
+            let facts = |it: &crate::State| (it.version(), it.status().error, self.engine.is_second());
+            let news = self.until(|state| Some(facts(state)).filter(|it| Some(it) != last.as_ref())).await;
+            let (version, trouble, is_second) = last.insert(news);
+            let mut listing = self.listing.lock();
+            if *is_second {
+                *listing = None;
+            } else if listing.is_none() {
+                *listing = open().map(Listing::closing_with_its_store);
+            }
+            if let Some(listing) = &*listing {
+                listing.tracer().set_trouble(trouble.as_deref());
+                listing.set(*version);
+            }
         }
     }
 

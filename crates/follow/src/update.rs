@@ -14,16 +14,18 @@ const RETRY_LAST: Duration = Duration::from_secs(30);
 
 impl Follower {
     pub(crate) async fn keep_updating(&self, store: &Store) -> Result<()> {
-        let mut pause = RETRY_FIRST;
+        let (mut pause, mut instead) = (RETRY_FIRST, None);
         loop {
-            let version = self.until(State::target).await;
+            // If each of several servers took the newest, they might never have staged the same one.
+            let version = instead.unwrap_or(self.until(State::target).await);
             let outcome = tokio::select! {
                 outcome = self.update(store, version) => outcome,
                 // An engine that has died or hangs must not keep its turn.
                 error = self.until(|state| state.engine_error.clone()) => Err(Error::unavailable(error)),
             };
             self.note_outcome(version, &outcome);
-            if outcome.is_ok() {
+            instead = self.engine.take_instead();
+            if outcome.is_ok() || instead.is_some() {
                 pause = RETRY_FIRST;
             } else {
                 _ = timeout(pause, self.until(|state| (state.target() != Some(version)).then_some(()))).await;

@@ -191,6 +191,18 @@ impl Store {
         Follower::start(&self.handle, self.handle.get()?.0.clone(), arguments)
     }
 
+    fn objection(
+        &self,
+        py: Python<'_>,
+        model: &str,
+        pin: Option<&str>,
+        version: u64,
+        timeout: f64,
+    ) -> PyResult<Option<&'static str>> {
+        let timeout = seconds(timeout);
+        self.handle.call(py, async |it| reshard_follow::objection(&it, model, pin, version, timeout).await)
+    }
+
     fn reader_name(&self) -> PyResult<String> {
         self.handle.get().map(|store| store.default_reader_name())
     }

@@ -40,6 +40,15 @@ def fields_of(body: bytes) -> dict[str, Any]:
     return fields if isinstance(fields, dict) else {}
 
 
+def answering(scope: Scope, send: Send) -> Send:
+    """What sends an HTTP answer, also to a WebSocket's handshake."""
+
+    async def send_on_handshake(message: Scope) -> None:
+        await send({**message, "type": f"websocket.{message['type']}"})
+
+    return send if scope["type"] == "http" else send_on_handshake
+
+
 async def reply(send: Send, status: HTTPStatus, answer: dict[str, Any]) -> None:
     headers = [(b"content-type", b"application/json")]
     await send({"type": "http.response.start", "status": status.value, "headers": headers})

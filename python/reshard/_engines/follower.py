@@ -21,7 +21,11 @@ Ahead = Literal["fill", "pull", "nothing"]
 
 
 class Follower:
-    """A reader, and the thread that gives it each new version. Only one of them uses the reader at a time."""
+    """A reader, and the thread that gives it each new version. Only one of them uses the reader at a time.
+
+    That is the thread while it has `_staging`, and else the engine once it has frozen the buffers. The lock
+    is never held over the network, so that a wait for it needs no deadline.
+    """
 
     def __init__(
         self,
@@ -42,9 +46,11 @@ class Follower:
     ) -> None:
         self.ahead, self._log, self._look = ahead, log, look
         self._changed = threading.Condition()
+        #: Held while the engine uses the reader. Only `close` waits for it, once it has cancelled that use.
+        self._using = threading.Lock()
         #: What the thread is pulling or waiting for, which is a version above the buffers'.
         self._staging: reshard.Staged | None = None
-        self._is_cancelled = False
+        self._is_cancelled = self._is_taking = False
         #: The only version that the buffers may take for now, because the engine is about to copy them.
         self._frozen_at: int | None = frozen_at
         self._info: reshard.Info | None = None
@@ -56,11 +62,15 @@ class Follower:
 
     def is_pulling(self, version: int) -> bool:
         """Whether the buffers are on their way to a committed version. It never waits."""
-        return self._failure is None and self._frozen_at is None and self._newest() < version
+        return (
+            self._failure is None
+            and self._frozen_at is None
+            and (self._is_taking or self._newest() < version)
+        )
 
     def has(self, version: int) -> bool:
         """Whether a pause would load this version. It never waits."""
-        return self._version() == version
+        return not self._is_taking and self._version() == version
 
     def received_bytes(self) -> int:
         """What the version in the buffers has cost."""
@@ -70,7 +80,7 @@ class Follower:
         """Let no other version into the buffers until `thaw`. Describe this one, if they have it."""
         with self._changed:
             self._frozen_at = version
-            return self._info if self._version() == version else None
+            return self._info if self.has(version) else None
 
     def fetch(self, info: reshard.Info, deadline: Deadline, pin: str | None = None) -> None:
         """Freeze the buffers at a version that the caller holds, and bring them to it.
@@ -81,13 +91,15 @@ class Follower:
             self._frozen_at = info.version
             self._changed.notify_all()
             # A thread that waits for something newer than the buffers is most likely pulling this one.
-            if info.version > self._newest():
+            if self._is_taking or info.version > self._newest():
                 self._changed.wait_for(lambda: self._staging is None, deadline.left())
-            if self._staging is not None:
-                self._staging.close()
+            if (staging := self._staging) is not None:
+                staging.close()
                 self._is_cancelled = True
                 self._changed.notify_all()
                 self._changed.wait_for(lambda: self._staging is None)
+                self._forget(staging)
+        with self._using:
             if self._version() != info.version:
                 self._fill(info.version, deadline, pin)
 
@@ -108,7 +120,8 @@ class Follower:
             self._closed = True
             self._reader.close()
             self._changed.notify_all()
-        self._thread.join()
+        with self._using:
+            self._thread.join()
 
     def abandon(self, *, is_unmapped: bool) -> None:
         """It writes only when asked, so it needn't have ended unless memory that it sums may be unmapped."""
@@ -139,19 +152,22 @@ class Follower:
         with staged:
             staged.apply(timeout)
 
+    def _forget(self, cancelled: reshard.Staged) -> None:
+        """The thread may have taken it just before it was closed. Buffers don't mind."""
+
     def _run(self) -> None:
         while not self._closed:
             try:
                 self._take_next()
                 self._failure = None
-            except reshard.Error as error:
+            except Exception as error:
                 with self._changed:
                     # The engine cancels a pull by closing it, which is no failure.
                     if self._closed or self._is_cancelled or self._frozen_at is not None:
                         continue
-                    if str(error) != self._failure:
-                        self._log.warning("reshard can't stage the next version, and keeps trying: %s", error)
-                    self._failure = str(error)
+                    if repr(error) != self._failure:
+                        self._log.warning("reshard can't stage the next version, and keeps trying: %r", error)
+                    self._failure = repr(error)
                     self._changed.wait(RETRY_S)
 
     def _is_decided(self) -> bool:
@@ -171,13 +187,14 @@ class Follower:
             with self._changed:
                 if not self._changed.wait_for(self._is_decided, UNASKED_S):
                     self._frozen_at = self._newest()
-                if self._frozen_at in (None, info.version):
-                    self._staging = None
-                    self._take(staging, None)
-                    self._info = info
+                self._is_taking = self._frozen_at in (None, info.version) and not self._is_cancelled
+            if self._is_taking:
+                self._info = None
+                self._take(staging, None)
+                self._info = info
         finally:
-            if self._staging is not None:
+            if not self._is_taking:
                 staging.close()
             with self._changed:
-                self._staging = None
+                self._staging, self._is_taking = None, False
                 self._changed.notify_all()

@@ -13,18 +13,20 @@ import json
 import math
 import re
 import time
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable
 from contextvars import ContextVar
 from http import HTTPStatus
 from typing import Any, NamedTuple
 
-from .asgi import App, Receive, Scope, Send, reply
+from .asgi import App, Receive, Scope, Send, answering, reply
 from .polling import pause_after
 from .shared import SharedQuestion
 
 HEADER = "x-reshard-min-step"
 #: A request with this header gets 503 while the engine's weights are no version's.
 NEEDS_VERSION = "x-reshard-needs-version"
+#: The models whose versions may answer a request, with commas between them.
+MODELS = "x-reshard-model"
 #: How long a request waits for its step.
 WAITS_S = 5.0
 #: For so long after the engine was seen at a step, a request is let in without a question.
@@ -40,12 +42,14 @@ class Weights(NamedTuple):
         step: The training step of that version.
         oldest: The lowest step of these and of any weights whose caches they reuse. None if one had none.
         is_foreign: Whether the engine has the label from elsewhere, so that even a number names no version.
+        model: The model that the version is of.
     """
 
     label: str
     step: int | None = None
     oldest: int | None = None
     is_foreign: bool = False
+    model: str | None = None
 
     def tag(self) -> str:
         """What travels in the label's place, from the engine to its HTTP server."""
@@ -83,8 +87,10 @@ def _age(weights: Weights) -> float:
 class Record:
     """The weights that have worked for one request, and what it demands of them."""
 
-    def __init__(self, least: int | None = None, needs_version: bool = False) -> None:
-        self.least, self.needs_version = least, needs_version
+    def __init__(
+        self, least: int | None = None, needs_version: bool = False, models: Collection[str] = ()
+    ) -> None:
+        self.least, self.needs_version, self.models = least, needs_version or bool(models), models
         #: By label.
         self.steps: dict[str, int] = {}
         #: That of the request which has made the stored answer that this one fetches.
@@ -93,6 +99,7 @@ class Record:
         self._oldest: Weights | None = None
         #: The label of any that were no version's.
         self._stray: str | None = None
+        self._seen_models: set[str | None] = set()
 
     def note(self, weights: Weights) -> None:
         """Call this before anything that they have made can be sent."""
@@ -100,6 +107,7 @@ class Record:
             self._last, self._oldest = weights, min(self._oldest or weights, weights, key=_age)
             if weights.step is not None:
                 self.steps[weights.label] = weights.step
+            self._seen_models.add(weights.model)
             if weights.is_foreign or not weights.label.isdigit():
                 self._stray = weights.label
 
@@ -111,6 +119,11 @@ class Record:
         made = self.origin or self
         if made._stray is not None and (self.needs_version or made.needs_version):
             return f"the request needs a version, and the weights labelled {made._stray!r} were none"
+        for models in filter(None, (self.models, made.models)):
+            if others := made._seen_models.difference(models):
+                return (
+                    f"the request needs a version of {' or '.join(models)}, and these were {others.pop()}'s"
+                )
         demands = [it for it in (self.least, made.least) if it is not None]
         return made._oldest.why_too_old(max(demands)) if demands and made._oldest else None
 
@@ -146,7 +159,9 @@ class Gate:
             return await _refuse(scope, send, HTTPStatus.BAD_REQUEST, str(error))
         if least is not None and (reason := await self._wait(ask, least)):
             return await _refuse(scope, send, HTTPStatus.SERVICE_UNAVAILABLE, reason)
-        RECORD.set(record := Record(least, NEEDS_VERSION.encode() in dict(scope["headers"])))
+        headers = dict(scope["headers"])
+        models = headers.get(MODELS.encode(), b"").decode(errors="replace").replace(",", " ").split()
+        RECORD.set(record := Record(least, NEEDS_VERSION.encode() in headers, models))
         await app(scope, receive, _Checking(scope, send, record))
 
     async def _wait(self, ask: Callable[[], Awaitable[Iterable[Weights]]], least: int) -> str | None:
@@ -225,7 +240,4 @@ def _error(status: HTTPStatus, reason: str) -> dict[str, Any]:
 
 
 async def _refuse(scope: Scope, send: Send, status: HTTPStatus, reason: str) -> None:
-    async def send_on_handshake(message: Scope) -> None:
-        await send({**message, "type": f"websocket.{message['type']}"})
-
-    await reply(send if scope["type"] == "http" else send_on_handshake, status, _error(status, reason))
+    await reply(answering(scope, send), status, _error(status, reason))

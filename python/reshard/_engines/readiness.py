@@ -50,9 +50,16 @@ class Note(NamedTuple):
     leaving: bool
     time: float
     name: str | None = None
+    #: When the follower started, by its own clock.
+    started_us: int = 0
 
     def is_current(self, now: float) -> bool:
         return not self.leaving and now <= self.time + FOLLOWER_SILENT_S
+
+    def outranks(self, other: Note) -> bool:
+        """Of two followers with one aim the later counts, so that a killed one's successor needn't wait."""
+        is_alike = (self.model, self.pin) == (other.model, other.pin)
+        return is_alike and self.started_us > other.started_us and self.is_current(other.time)
 
 
 class Readiness:
@@ -86,6 +93,8 @@ class Readiness:
             await self.look(engine, patience)
             if (aim := self._aim()) and aim != (note.model, note.pin):
                 raise Conflict(f"another follower keeps the engine at model {aim[0]!r}, pin {aim[1]!r}")
+        if self.note and self.note.outranks(note):
+            raise Conflict("another follower of the same model and pin has taken the engine over")
         if not judged:
             if self.seen_at is None:
                 return
@@ -141,7 +150,8 @@ class Readiness:
         return (note.model, note.pin) if note and note.is_current(time.monotonic()) else None
 
     def _keep(self, note: Note) -> None:
-        if self.note is None or note.time > self.note.time:
+        old = self.note
+        if old is None or note.outranks(old) or (note.time > old.time and not old.outranks(note)):
             self.note = note
 
     async def _look(self, engine: Engine) -> None:
@@ -150,6 +160,9 @@ class Readiness:
             text, loaded = await asyncio.gather(engine.recall(), engine.loaded())
             if shared := None if text is None else Note(*json.loads(text)):
                 self._keep(shared)
+            if loaded is None and self._loaded is not None:
+                # The question may have met another process's load, which all ranks have been given by now.
+                loaded = await engine.loaded()
             self._see(None if loaded is None else Loaded(*loaded), start)
             if self.note != shared:
                 self._unanswered_since = time.monotonic()

@@ -29,9 +29,9 @@ _tags: dict[str, str] = {}
 _BATCH_LABEL: ContextVar[str | None] = ContextVar("reshard_label", default=None)
 
 
-def note_load(label: str, step: int | None) -> None:
+def note_load(model: str, label: str, step: int | None) -> None:
     _tags.pop(label, None)
-    _tags[label] = Weights(label, step, step).tag()
+    _tags[label] = Weights(label, step, step, model=model).tag()
     if len(_tags) > TAGS_KEPT:
         del _tags[next(iter(_tags))]
 

@@ -10,6 +10,7 @@ from typing import Any
 
 from sglang.srt.managers import io_struct
 from sglang.srt.managers.io_struct import ContinueGenerationReqInput, PauseGenerationReqInput
+from sglang.srt.runtime_context import get_disagg
 
 from ._calls import ReshardCall
 
@@ -28,27 +29,38 @@ def add_requests(state: Any, received: list[Any], **keywords: Any) -> tuple[tupl
     """Put SGLang's own request before each of our calls for one, so that a pipeline drains before a pause."""
     requests: list[Any] = []
     held: list[Any] | None = getattr(state, "reshard_held", None)
+    holds_all: bool = getattr(state, "reshard_holds_all", False)
     for it in received:
         method = it.method if isinstance(it, ReshardCall) else None
         if method == "pause":
             requests.append(
                 PauseGenerationReqInput(rid=LOAD, mode="in_place" if it.arguments == ("keep",) else "retract")
             )
-            held = held or []
-        elif method == "finish":
-            held = held or []
+            held, holds_all = held or [], True
+        elif method == "hold":
+            held, holds_all = held or [], it.arguments == ("finish",)
         elif method == "resume":
             requests += [ContinueGenerationReqInput(rid=LOAD, torch_empty_cache=False), *(held or ())]
             held = None
-        elif held is not None and isinstance(it, NEW_WORK):
+        elif held is not None and isinstance(it, NEW_WORK) and (holds_all or not _is_plain(it)):
             held.append(it)
             continue
         elif held and isinstance(it, io_struct.AbortReq):
             # It may name a request that is held.
             held.append(it)
         requests.append(it)
-    state.reshard_held = held
+    state.reshard_held, state.reshard_holds_all = held, holds_all
     return (state, requests), keywords
+
+
+def _is_plain(request: Any) -> bool:
+    """Whether it can't become one of `Requests.unresumable`."""
+    if isinstance(request, io_struct.BatchTokenizedGenerateReqInput):
+        return all(map(_is_plain, request.batch))
+    if not isinstance(request, io_struct.TokenizedGenerateReqInput):
+        return True
+    is_decoder = get_disagg().disaggregation_mode == "decode"
+    return not is_decoder and request.input_embeds is None and (request.sampling_params.beam_width or 1) == 1
 
 
 def pause(theirs: Callable[..., None], scheduler: Any, request: Any) -> None:

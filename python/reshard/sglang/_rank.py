@@ -20,6 +20,7 @@ from reshard._engines.fingerprint import check_fingerprint, fingerprint_of
 from reshard._engines.follower import Follower
 from reshard._engines.listing import RankListing
 from reshard._engines.live import LiveFollower
+from reshard._engines.sequence import ask_catalog
 from reshard.serving import Update
 
 from ._draft import Draft, drafts_of, follow_the_head
@@ -163,12 +164,22 @@ class Rank:
         self._served.settings.check(store, update.model, info, deadline.left())
         return follower.received_bytes()
 
-    def finish(self) -> int:
-        """Let no more requests begin until `resume`. Return how many are still to end."""
-        self._paused_at, self.requests.is_finishing = time.monotonic(), True
-        if (begun := self.requests.begun()) and is_paused_by_user(self._scheduler):
+    def hold(self, running: str) -> int:
+        """Let none of the requests that a load waits for begin until `resume`. Return how many are left."""
+        self._paused_at, self.requests.is_finishing = time.monotonic(), running == "finish"
+        is_paused = is_paused_by_user(self._scheduler)
+        if running != "finish":
+            # A user's pause has already dealt with the requests, and a load adds none to it.
+            return 0 if is_paused else len(self.requests.unresumable())
+        if (awaited := self.requests.begun()) and is_paused:
             raise reshard.Conflict("the engine is paused, so its requests can't finish; continue it")
-        return len(begun)
+        return len(awaited)
+
+    def confirm(self, fields: list[Any]) -> Steps[None]:
+        if self._session is None:
+            raise reshard.Conflict(OVERTAKEN)
+        store, update = self._session[1], Update(*fields)
+        yield from aside(lambda: ask_catalog(store, update.model, update.pin, update.version))
 
     def pause(self, _running: str) -> None:
         """SGLang's own request for that has come just before."""
@@ -201,7 +212,7 @@ class Rank:
         self._scheduler.wait_for_launched_forward()
         self._write(load, follower, info)
         follow_the_head(self._scheduler)
-        note_load(str(update.version), update.step)
+        note_load(update.model, str(update.version), update.step)
         self._scheduler.record_weight_version_change(str(update.version))
         self._list((update.model, update.version, update.fingerprint))
 

@@ -29,6 +29,17 @@ class Requests:
     def begun(self) -> list[Any]:
         return [it for it in self._all() if it.kv.holds_kv or it.output_ids]
 
+    def unresumable(self) -> list[Any]:
+        """Those that SGLang would abort, now or after their next step, if it had to compute them again."""
+        is_decoder = self._scheduler.disaggregation_mode == DisaggregationMode.DECODE
+        return [
+            it
+            for it in self._all()
+            if it.beam_group is not None
+            or it.input_embeds is not None
+            or (is_decoder and not it.resumable_by_rebootstrap)
+        ]
+
     def computed_tokens(self) -> int:
         return sum(it.kv.kv_committed_len for it in self._all() if it.kv.holds_kv)
 

@@ -5,28 +5,26 @@ from __future__ import annotations
 import asyncio
 import functools
 import hashlib
-import os
 import sys
 import time
 import uuid
 from collections import deque
+from collections.abc import Awaitable, Callable
 from typing import Any
 
 from sglang.srt.managers.communicator import FanOutCommunicator
-from sglang.srt.runtime_context import get_parallel
+from sglang.srt.runtime_context import get_model, get_parallel
 from sglang.srt.utils.common import TypeBasedDispatcher
 
 import reshard
 from reshard import serving
-from reshard._arguments import Deadline
-from reshard._engines import first_tokens
-from reshard._engines.asgi import Receive, Send
+from reshard._engines import first_tokens, sequence
+from reshard._engines.asgi import App, Receive, Send
 from reshard._engines.bell import listening
 from reshard._engines.least_step import Weights, weights_of
 from reshard._engines.polling import pause_after
 from reshard._engines.readiness import loaded_by_all
 from reshard._engines.shared import SharedQuestion
-from reshard._engines.starting import STARTS_EMPTY
 
 from ._calls import Report, ReshardCall, ReshardReports
 from ._labels import GATE
@@ -45,8 +43,7 @@ def attach(_: None, manager: Any) -> None:
         return
     app, replica = server.app, Replica(manager)
     app.state.reshard = replica
-    if STARTS_EMPTY in os.environ:
-        vars(server)["requests"] = OwnCalls()
+    vars(server)["requests"] = OwnCalls()
     # With several tokenizer workers, each makes its manager after the application has started.
     if app.middleware_stack is None:
         app.add_middleware(Followed)
@@ -58,13 +55,16 @@ class Followed(serving.Followed):
     health_paths = serving.Followed.health_paths | {"/ready"}
     _checks_steps = _sees_tokens = True
 
-    async def __call__(self, scope: serving.Scope, receive: Receive, send: Send) -> None:
-        if scope["type"] == "lifespan":
-            return await super().__call__(scope, receive, send)
-        await GATE.serve(self._labelled, lambda: self.engine(scope).weights(), scope, receive, send)
+    def __init__(self, app: App) -> None:
+        async def labelled(scope: serving.Scope, receive: Receive, send: Send) -> None:
+            await app(scope, receive, labelling(scope, send))
 
-    async def _labelled(self, scope: serving.Scope, receive: Receive, send: Send) -> None:
-        await super().__call__(scope, receive, labelling(scope, send))
+        async def checked(scope: serving.Scope, receive: Receive, send: Send) -> None:
+            if scope["type"] == "lifespan":
+                return await app(scope, receive, send)
+            await GATE.serve(labelled, lambda: self.engine(scope).weights(), scope, receive, send)
+
+        super().__init__(checked)
 
     def engine(self, scope: serving.Scope) -> Replica:
         replica: Replica = scope["app"].state.reshard
@@ -75,6 +75,41 @@ class Followed(serving.Followed):
 
     async def _identify(self, scope: serving.Scope) -> str:
         return await self.engine(scope).id()
+
+    def _starts_empty(self, scope: serving.Scope) -> bool:
+        return bool(get_model().load_format == "dummy")
+
+
+class _Load:
+    """SGLang's steps of the shared sequence. Each question waits for the end of one of the engine's."""
+
+    def __init__(
+        self, ask: Callable[..., Awaitable[list[Any]]], manager: Any, update: serving.Update
+    ) -> None:
+        self._ask, self._manager, self._update = ask, manager, update
+
+    async def hold(self) -> str | None:
+        running = self._update.running
+        return sequence.UNFINISHED if running != "keep" and any(await self._ask("hold", running)) else None
+
+    async def confirm(self) -> None:
+        await self._ask("confirm", list(self._update))
+
+    async def write(self) -> int:
+        await self._ask("pause", self._update.running)
+        recomputed: int = sum(await self._ask("clear", list(self._update)))
+        if self._manager.mm_processor is not None:
+            self._manager.mm_processor.clear_preprocess_cache()
+        try:
+            await self._ask("load", list(self._update))
+        except Exception:
+            await self._ask("forget_weights")
+            raise
+        await self.release()
+        return recomputed
+
+    async def release(self) -> None:
+        await self._ask("resume")
 
 
 class Replica:
@@ -107,32 +142,12 @@ class Replica:
         return sum(await self._on_all_ranks("fetch", list(update)))
 
     async def apply(self, update: serving.Update) -> int:
-        try:
-            if update.running == "finish":
-                await self._finish(Deadline(update.timeout, 0))
-            await self._on_all_ranks("pause", update.running)
-            recomputed: int = sum(await self._on_all_ranks("clear", list(update)))
-            if self._manager.mm_processor is not None:
-                self._manager.mm_processor.clear_preprocess_cache()
-            try:
-                await self._on_all_ranks("load", list(update))
-            except Exception:
-                await self._on_all_ranks("forget_weights")
-                raise
-        finally:
-            await self._on_all_ranks("resume")
-        return recomputed
+        return await sequence.run(_Load(self._on_all_ranks, self._manager, update), update.timeout)
 
     async def _awaits_first_step(self) -> bool:
         """A process that replaces a dead one warms up too, and can't while that one's load has the pause."""
         is_starting = self._manager.server_status.name == "Starting"
         return is_starting and all(it.is_foreign for it in await self.weights())
-
-    async def _finish(self, deadline: Deadline) -> None:
-        """Each question waits for a step."""
-        while any(await self._on_all_ranks("finish")):
-            if not deadline.left():
-                raise reshard.Timeout("running requests haven't finished in time; raise the timeout")
 
     async def loaded(self) -> serving.Loaded | None:
         return loaded_by_all(it.loaded for it in (await self._reports()).values())

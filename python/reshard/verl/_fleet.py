@@ -20,10 +20,10 @@ MAX_BEHIND = 3
 class Sender:
     """Takes the place of vLLM's engine for trainers, in each of the actor's ranks."""
 
-    def __init__(self, init: Any, client: object, source: Any) -> None:
+    def __init__(self, init: Any, client: object, source: Any, kept: Any) -> None:
         from reshard.vllm._publishing import Publishing
 
-        self._publishing = publishing = Publishing(init, source, client)
+        self._publishing = publishing = Publishing(init, source, client, kept)
         self.send_weights, self.shutdown = publishing.commit, publishing.close
 
 

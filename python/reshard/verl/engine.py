@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import time
 from collections.abc import Collection
 from typing import TYPE_CHECKING, Any
@@ -22,7 +23,7 @@ from reshard._following import Running, running_of
 from . import _fleet, _megatron, _saving
 
 if TYPE_CHECKING:
-    from reshard.vllm._publishing import Publishing
+    from reshard.vllm._publishing import Kept, Publishing
 
 
 class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
@@ -120,8 +121,15 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
 
             init.publisher |= self._options
             kind = _fleet.Sender if self._follow else TrainerEngine
-            self._trainer_engine = kind(init, self._client, source)
+            self._trainer_engine = kind(init, self._client, source, self._kept)
         return self._trainer_engine
+
+    @functools.cached_property
+    def _kept(self) -> Kept:
+        """verl drops its trainer's engine when the replicas change, and with `rebuild_group` in each sync."""
+        from reshard.vllm._publishing import Kept
+
+        return Kept()
 
     def _served_dtype(self) -> torch.dtype:
         """verl doesn't pass `rollout.dtype` on to a checkpoint engine, so rank 0 asks the replicas."""

@@ -11,24 +11,25 @@ import threading
 import time
 import uuid
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import Future
 from typing import Any
 
-from vllm.v1.core.sched.interface import PauseState
 from vllm.v1.engine import EngineCoreRequestType, core_client
-from vllm.v1.engine.core import EngineCore, EngineCoreProc
+from vllm.v1.engine.core import DPEngineCoreProc, EngineCore, EngineCoreProc
 
 import reshard
-from reshard._arguments import TRANSFER_TIMEOUT, Deadline
+from reshard._arguments import Deadline
 from reshard._engines.least_step import Weights, weights_of
 from reshard._engines.polling import pause_after
+from reshard._engines.sequence import CATALOG_S, UNFINISHED
 from reshard.serving import Update
 
-from . import _running
+from . import _running, _sequence
 from ._caches import clear_caches
 from ._front_ends import watch_front_ends
 from ._labels import watch_outputs
+from ._lockstep import DIFFERENT, Lockstep, Offer, Phase, digest
 from ._patch import arguments_of, replace
 
 #: The workers' calls that may wait for the cluster.
@@ -38,6 +39,7 @@ ERRANDS = {
     "shutdown_weight_transfer_engine",
     "reshard_learn",
     "reshard_stage",
+    "reshard_confirm",
     "reshard_apply",
     "reshard_add_adapter",
     "reshard_prepare_adapter",
@@ -46,9 +48,21 @@ ERRANDS = {
 LOADS = {"finish_weight_update", "reshard_apply"}
 WRITES = {*LOADS, "reload_weights", "reset_weights"}
 #: Those that run one at a time, in the order in which they came.
-IN_TURN = {*ERRANDS, *WRITES, "start_weight_update", "reshard_unprepare_adapter"}
+IN_TURN = {
+    *ERRANDS,
+    *WRITES,
+    "start_weight_update",
+    "reshard_unprepare_adapter",
+    "reshard_hold",
+    "reshard_release",
+}
 #: How long the core answers for its workers. Then it asks them again, so that a hung one is noticed.
 REMEMBERS_S = 5.0
+#: A load that has to wait looks this often, which asks no worker. Its front end hears after `HOLDS_S`.
+LOOK_EVERY_S, HOLDS_S = 0.002, 0.25
+#: How long an engine waits for the others' votes, once all are clear. They only have the catalog to ask.
+VOTE_S = 3 * CATALOG_S
+UNSTAGED = "the servers that share this one's experts haven't staged the version; update all of them at once"
 
 
 @functools.cache
@@ -58,7 +72,11 @@ def extend_core() -> None:
     replace(EngineCore, "pause_scheduler", lambda core, call: _updates(core).pause(call))
     replace(EngineCore, "sleep", lambda core, call: _updates(core).sleep(call))
     replace(EngineCore, "set_weight_version", _keep_label)
+    replace(EngineCore, "is_inference_ready", lambda core, call: not _updates(core).is_mixed() and call())
+    replace(DPEngineCoreProc, "_has_global_unfinished_reqs", lambda core, call: _group(core).end_step(call))
+    replace(DPEngineCoreProc, "resume_scheduler", lambda core, call: _group(core).resume(call))
     replace(core_client.AsyncMPClient, "collective_rpc_async", _ask_every_engine)
+    replace(core_client.SyncMPClient, "collective_rpc", _ask_the_engine)
     replace(EngineCore, "_attach_weight_version", _attach_tag)
     watch_outputs()
 
@@ -71,6 +89,12 @@ def _updates(core: Any) -> Updates:
             watch_front_ends(core.addresses.outputs, core._reshard_updates.note_front_ends)
     updates: Updates = core._reshard_updates
     return updates
+
+
+def _group(core: Any) -> Lockstep:
+    group = _updates(core).group
+    assert group is not None
+    return group
 
 
 def _keep_label(core: Any, call: functools.partial[None]) -> None:
@@ -95,9 +119,21 @@ async def _ask_every_engine(client: Any, call: functools.partial[Any]) -> Any:
     given = arguments_of(call)
     if given["method"] in ("init_weight_transfer_engine", "reshard_learn", "reshard_stage"):
         await _join_ranks(client)
+    if given["method"] == "finish_weight_update":
+        return await _sequence.finish_update(
+            lambda method, *it: _ask_all(client, method, given["timeout"], it)
+        )
     if not (isinstance(given["method"], str) and given["method"].startswith("reshard_")):
         return await call()
     return await _ask_all(client, given["method"], given["timeout"], given["args"], given["kwargs"])
+
+
+def _ask_the_engine(client: Any, call: functools.partial[Any]) -> Any:
+    if (given := arguments_of(call))["method"] != "finish_weight_update":
+        return call()
+    return _sequence.finish_update_blocking(
+        lambda method, *it: call.func(client, method, given["timeout"], it)
+    )
 
 
 async def _join_ranks(client: Any) -> None:
@@ -110,6 +146,10 @@ async def _join_ranks(client: Any) -> None:
 async def _ask_all(client: Any, *question: Any) -> list[Any]:
     engines = await client.call_utility_all_async("collective_rpc", *question)
     return [worker for workers in engines for worker in workers]
+
+
+def _offer(model: str, version: int, fingerprint: str) -> Offer:
+    return Offer(version, digest((model, version, fingerprint)), Phase.STAGED)
 
 
 class _Chore(functools.partial[None]):
@@ -126,9 +166,17 @@ class Updates:
         #: That of the engine's weights, once they aren't those that it started with.
         self.tag: str | None = None
         self._paused_with_caches = False
-        #: What the next load does with running requests, and for how long it may wait for them.
-        self._running: tuple[str, float | None] = "recompute", None
-        self._finishing = _running.Finishing(core)
+        #: What the next load does with running requests.
+        self._running = "recompute"
+        self._finishing = _running.Finishing(core.scheduler)
+        #: What the present hold is for.
+        self._held: Offer | None = None
+        #: Only engines that share a mixture's experts have this kind of core.
+        self.group = (
+            Lockstep(core, self._load_with_group, self._go_on) if isinstance(core, DPEngineCoreProc) else None
+        )
+        #: The load that this engine votes for, and its outcome.
+        self._vote: tuple[Callable[[], Any], Future[Any]] | None = None
         #: What the HTTP server has been told by its follower.
         self._note: str | None = None
         #: The workers' versions, if they were asked since their last update.
@@ -144,14 +192,25 @@ class Updates:
         #: A core in its caller's process makes no step during a call, so its calls just wait.
         self._has_loop = isinstance(core, EngineCoreProc)
         if self._has_loop:
-            handle = core._handle_client_request
-            core._handle_client_request = lambda kind, it: it() if type(it) is _Chore else handle(kind, it)
+            core._handle_client_request = functools.partial(self._handle, core._handle_client_request)
+
+    def is_mixed(self) -> bool:
+        return self.group is not None and self.group.is_mixed
+
+    def _handle(self, theirs: Callable[[Any, Any], None], kind: Any, given: Any) -> None:
+        if type(given) is _Chore:
+            given()
+        elif kind == EngineCoreRequestType.ADD and self.is_mixed():
+            self._core._send_error_outputs_to_client([given[0].request_id], given[0].client_index)
+        else:
+            theirs(kind, given)
 
     def note_front_ends(self, has_any: bool) -> None:
         """Have the workers leave the model's readers, or return, after any call that is under way."""
 
         def telling() -> Iterator[float]:
             self._loaded = self._named = None
+            self._release()
             self._ask("reshard_return" if has_any else "reshard_leave")
             yield from ()
 
@@ -170,6 +229,8 @@ class Updates:
             (self._note,) = given["args"] or (self._note,)
             return [self._note]
         if method == "reshard_loaded":
+            if self.is_mixed():
+                return [None]
             if not self._loaded or time.monotonic() >= self._answered_at + REMEMBERS_S:
                 self._loaded, self._answered_at = call(), time.monotonic()
             return self._loaded
@@ -178,10 +239,6 @@ class Updates:
                 call()
                 self._named = list(given["args"])
             return []
-        if method == "reshard_pause":
-            return self._pause_for_a_load(*given["args"])
-        if method == "reshard_running":
-            return [_running.unfinished(self._core.scheduler)]
         if method not in IN_TURN:
             return call()
         arguments = *given["args"], *(given["kwargs"] or {}).values()
@@ -194,7 +251,6 @@ class Updates:
 
     def pause(self, call: functools.partial[Any]) -> Any:
         result = call()
-        self._finishing.note_callers_pause()
         self._paused_with_caches = not arguments_of(call)["clear_cache"]
         return result
 
@@ -208,39 +264,16 @@ class Updates:
             self._relabel()
         return asleep
 
-    def _pause_for_a_load(self, running: str, timeout: float) -> Any:
-        """Unlike a caller's pause, it turns no request away, and leaves the caches to the load."""
-        paused = self._core.pause_scheduler("wait" if running == "finish" else "keep", clear_cache=False)
-        self._paused_with_caches = False
-        if paused is None:
-            return []
-        answer: Future[list[Any]] = Future()
-
-        def stop_waiting() -> None:
-            # A second pause could miss the engines' vote on the first, and hang them.
-            if not paused.done():
-                self._core.scheduler.set_pause_state(PauseState.PAUSED_ALL)
-
-        limit = threading.Timer(min(timeout, threading.TIMEOUT_MAX), self._between_steps, [stop_waiting])
-        limit.daemon = True
-        limit.start()
-        paused.add_done_callback(lambda _: limit.cancel())
-        paused.add_done_callback(
-            lambda it: answer.set_exception(it.exception()) if it.exception() else answer.set_result([])
-        )
-        return answer
-
     def _note_running(self, method: str, arguments: tuple[Any, ...]) -> None:
-        if method == "reshard_apply":
-            update = Update(*arguments[0])
-            self._running = update.running, update.timeout
+        if method in ("reshard_hold", "reshard_apply") and arguments[0] is not None:
+            self._running = Update(*arguments[0]).running
         elif method == "update_weights":
             # The workers refuse anything else that a caller may have sent.
             match arguments:
                 case [{"running": running} | [{"running": running}, *_]]:
-                    self._running = running, None
+                    self._running = running
                 case _:
-                    self._running = "recompute", None
+                    self._running = "recompute"
 
     def _between_steps(self, chore: Callable[[], None]) -> None:
         # The core handles this type of input between steps, and some others within one.
@@ -273,14 +306,88 @@ class Updates:
     ) -> Iterator[float]:
         """Yield the seconds to serve for, until the workers need nothing more of the cluster for the call."""
         self._note_running(method, arguments)
+        if method == "reshard_hold":
+            return future.set_result([(yield from self._holding(*arguments))])
+        if method == "reshard_release":
+            self._release()
+            return future.set_result([])
         if method in ERRANDS:
             start, ready = time.monotonic(), self._ask("reshard_begin", method, *arguments)
             while not all(ready):
                 yield pause_after(start)
                 ready = self._ask("reshard_advance")
-        if method in LOADS and self._running[0] == "finish":
-            yield from self._finishing.wait(Deadline(self._running[1], TRANSFER_TIMEOUT))
-        future.set_result(self._make(method, call))
+        make = functools.partial(self._make, method, call)
+        future.set_result((yield from self._loading(make)) if method in LOADS else make())
+
+    def _holding(self, fields: list[Any] | None) -> Generator[float, None, str | int | None]:
+        """Return what the load waits for, or the later version that other servers wait with."""
+        if fields is not None:
+            update = Update(*fields)
+            offer: Offer | None = _offer(update.model, update.version, update.fingerprint)
+        else:
+            offer = self._held or (self._pending() if self.group or self._running == "finish" else None)
+        # The front end must learn of any wait, so the first answer comes at once.
+        deadline, self._held = Deadline(HOLDS_S if offer == self._held else 0, 0), offer
+        while isinstance(obstacle := offer and self._obstacle(offer), str) and deadline.left():
+            yield LOOK_EVERY_S
+        return obstacle
+
+    def _obstacle(self, offer: Offer) -> str | int | None:
+        is_finishing = self._running == "finish"
+        if (group := self.group) is None or group.is_stopped():
+            return UNFINISHED if is_finishing and self._finishing.hold() else None
+        group.offer(offer)
+        if not group.have_reached(Phase.STAGED):
+            # New requests don't wait for a server that may never come.
+            self._finishing.release()
+            latest = max(it.version for it in group.offers or [offer])
+            return latest if latest > offer.version else UNSTAGED
+        if is_finishing and self._finishing.hold():
+            return UNFINISHED
+        group.offer(offer._replace(phase=Phase.CLEAR))
+        return None if group.have_reached(Phase.CLEAR) else UNFINISHED
+
+    def _pending(self) -> Offer | None:
+        """The version that all workers would load now."""
+        first, *others = self._ask("reshard_pending")
+        return _offer(*first) if first and all(it == first for it in others) else None
+
+    def _loading(self, load: Callable[[], Any]) -> Generator[float, None, Any]:
+        try:
+            if self._running == "finish" and self._finishing.hold():
+                raise reshard.Conflict("another update has come between the steps of this one")
+            # With no version the call only fails, or changes nothing.
+            if (group := self.group) is None or (offer := self._pending()) is None:
+                return load()
+            self._vote, deadline = (load, outcome := Future[Any]()), Deadline(VOTE_S, 0)
+            while not outcome.done():
+                if group.is_stopped():
+                    return load()
+                group.offer(offer._replace(phase=Phase.VOTING))
+                if not (deadline.left() and (group.offers is None or group.have_reached(Phase.CLEAR))):
+                    raise reshard.Conflict(
+                        "an engine that shares this one's experts can't load the version, so all keep theirs"
+                    )
+                yield LOOK_EVERY_S
+            if outcome.exception() is None and group.is_mixed:
+                raise reshard.Unavailable(f"{DIFFERENT}, since one has failed to load the version")
+            return outcome.result()
+        finally:
+            self._release()
+
+    def _load_with_group(self) -> None:
+        assert self._vote is not None
+        load, outcome = self._vote
+        try:
+            outcome.set_result(load())
+        except Exception as error:
+            outcome.set_exception(error)
+
+    def _release(self) -> None:
+        self._held = self._vote = None
+        self._finishing.release()
+        if self.group is not None:
+            self.group.offer(Offer())
 
     def _make(self, method: str, call: functools.partial[Any]) -> Any:
         self._loaded = self._named = None
@@ -297,16 +404,10 @@ class Updates:
 
     def _settle_requests(self) -> int | None:
         """Return how many tokens of running requests are computed again, or None if all caches stay."""
-        is_paused = self._core.is_scheduler_paused()
-        # Only engines that share a mixture's experts run together, and each loads at a step of its own.
-        if self._has_loop and self._core.engines_running and not is_paused:
-            raise reshard.Conflict(
-                "data-parallel engines that share experts would mix two versions if they loaded while "
-                "they run; pause the server for the update, as with /pause?mode=keep"
-            )
-        if self._running[0] == "keep":
+        if self._running == "keep":
             return _running.keep(self._core)
-        return None if is_paused and self._paused_with_caches else _running.recompute(self._core)
+        keeps_caches = self._paused_with_caches and self._core.is_scheduler_paused()
+        return None if keeps_caches else _running.recompute(self._core)
 
     def _add_adapter(self, call: functools.partial[Any], request: Any) -> Any:
         """The prefix cache goes by name and path. A request that outlives a swap spoils the old path's.
@@ -331,6 +432,9 @@ class Updates:
             if has_old_caches:
                 weights = weights.reusing(weights_of(self.tag or "default"))
             self._core._weight_version, self.tag = weights.label, weights.tag()
+            if self.group is not None:
+                served = self._ask("reshard_loaded")[0] if weights.label.isdigit() else None
+                self.group.note_weights(digest((weights.label, served)))
 
     def _ask(self, method: str, *arguments: Any) -> list[Any]:
         answers: list[Any] = self._core.model_executor.collective_rpc(method, args=arguments)

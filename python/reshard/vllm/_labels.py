@@ -10,15 +10,18 @@ import functools
 import itertools
 import re
 from contextvars import ContextVar
+from http import HTTPStatus
 from typing import Any
 from weakref import WeakValueDictionary
 
 from reshard._engines import answers, first_tokens
-from reshard._engines.asgi import App, Receive, Scope, Send, route_of
+from reshard._engines.asgi import App, Receive, Scope, Send, reply, route_of
 from reshard._engines.least_step import RECORD, Gate, Record, Weights, weights_of
 from reshard._engines.stored import labels_for
 
 LABELLED_BY_VLLM = frozenset({"/v1/completions", "/v1/chat/completions"})
+#: The header with which a trainer demands a `--logprobs-mode`.
+LOGPROBS = "x-reshard-logprobs-mode"
 #: In JSON, or in a form with a recording. Inside a prompt the quotes would be escaped.
 ASKS = re.compile(rb'"return_weight_versions"(\s*:\s*true|\r\n(.+\r\n)?\r\n[Tt]rue)')
 #: A body comes in parts, and this much of each is searched again with the next.
@@ -84,6 +87,10 @@ class Labels:
 
         if scope["type"] == "lifespan":
             return await self._app(scope, receive, send)
+        mode = dict(scope["headers"]).get(LOGPROBS.encode(), b"").decode(errors="replace")
+        if mode and mode != (own := scope["app"].state.engine_client.model_config.logprobs_mode):
+            message = f"this replica gives {own}; start it with --logprobs-mode {mode}"
+            return await reply(send, HTTPStatus.BAD_REQUEST, {"error": {"message": message}})
         await GATE.serve(self._labelled, ask, scope, receive, send)
 
     async def _labelled(self, scope: Scope, receive: Receive, send: Send) -> None:

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 import torch.distributed as dist
 
 import reshard
+from reshard._arguments import TRANSFER_TIMEOUT, Deadline
 from reshard._engines.buffers import endings_of, meta_for
 from reshard._torch.quantising.scheme import Served
 from reshard._torch.ranks.team import Call, Team
@@ -32,6 +33,21 @@ class Files(NamedTuple):
     mark: Callable[[], object]
 
 
+class Kept:
+    """The one store of a trainer that outlives its `Publishing`s.
+
+    A new store's first writer claims the model, and would take it back from a trainer that has replaced this.
+    """
+
+    _store: reshard.Store | None = None
+
+    def connect(self, url: str | None) -> reshard.Store:
+        if self._store is None:
+            self._store = reshard.connect(url)
+            self._store._is_one_trainer = True
+        return self._store
+
+
 class Publishing:
     """Every rank makes every call. A failure on any rank raises on all, and the next call starts afresh.
 
@@ -41,9 +57,11 @@ class Publishing:
         keywords_for: Given the source, those of the publisher's keywords that may change between syncs.
     """
 
-    def __init__(self, init: ReshardTrainerInitInfo, source: Any, client: object = None) -> None:
+    def __init__(
+        self, init: ReshardTrainerInitInfo, source: Any, client: object = None, kept: Kept | None = None
+    ) -> None:
         """The engines behind `client` are asked for their format, unless `init` gives `quantize`."""
-        self._client = client
+        self._client, self._kept = client, kept
         self._init, self.source, self.openings = init, source, 0
         self._team = Team(dist.group.WORLD if init.group is None and dist.is_initialized() else init.group)
         self._publisher: Publisher | None = None
@@ -63,7 +81,10 @@ class Publishing:
         self._drop_publisher()
         # This waits until the versions are saved. A loss is logged, and the engines have had that version.
         with contextlib.suppress(reshard.Lost):
-            self.store.close()
+            if self._kept is None:
+                self.store.close()
+            else:
+                self.store._unfinished.finish(Deadline(None, TRANSFER_TIMEOUT))
 
     def call(self, operation: str, timeout: float | None = None, detail: int | None = None) -> Call:
         self._team.outwait_saves()
@@ -80,8 +101,7 @@ class Publishing:
                 f"`rank` is {self._init.rank}, but this is rank {self._team.rank} of the process group"
             )
         refuse_state_dict(self.source)
-        self.store = reshard.connect(self._init.url)
-        self.store._is_one_trainer = True
+        self.store = (self._kept or Kept()).connect(self._init.url)
 
     def commit(self, step: int | None) -> int:
         """Publish, and return the version's number once readers can have it."""

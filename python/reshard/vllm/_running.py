@@ -2,20 +2,20 @@
 
 from __future__ import annotations
 
+import functools
 import os
 import time
-from collections.abc import Iterator
 from typing import Any
 
 from vllm.v1.core.sched.interface import PauseState
+from vllm.v1.request import RequestStatus
 
 import reshard
-from reshard._arguments import Deadline
 
 from ._caches import clear_caches, keeping_connectors
 
-#: How often a load looks whether the running requests have finished. It asks no worker.
-LOOK_EVERY_S = 0.002
+#: The scheduler's method that says whether a waiting request may start in this step.
+MAY_START = "_handle_blocked_waiting_request"
 
 
 def recompute(core: Any) -> int:
@@ -88,36 +88,32 @@ def _unique(hashes: list[bytes]) -> list[bytes]:
     return [noise[at : at + size] for at in range(0, len(noise), size)]
 
 
-def unfinished(scheduler: Any) -> int:
-    """The requests that `finish` must wait for. A caller's pause may have sent them back to the queue."""
-    if scheduler.running or scheduler.pause_state != PauseState.PAUSED_ALL:
-        return len(scheduler.running)
-    return sum(it.num_output_tokens > 0 and not it.is_finished() for it in scheduler.requests.values())
-
-
 class Finishing:
-    """Lets the running requests end while the others wait. A caller's own pause may come or go meanwhile."""
+    """Lets the requests that have begun end, while the others wait.
 
-    def __init__(self, core: Any) -> None:
-        self._core, self._has_paused = core, False
+    vLLM's own pause for that would also keep back a request that it has preempted for lack of memory.
+    """
 
-    def wait(self, deadline: Deadline) -> Iterator[float]:
-        """Yield the seconds to serve for. Load before the next step, since that admits requests again."""
-        scheduler = self._core.scheduler
-        try:
-            while unfinished(scheduler):
-                if scheduler.pause_state == PauseState.PAUSED_ALL:
-                    raise reshard.Conflict("the engine is paused, so its requests can't finish; resume it")
-                if not deadline.left():
-                    raise reshard.Timeout("running requests haven't finished in time; raise the timeout")
-                if scheduler.pause_state == PauseState.UNPAUSED:
-                    scheduler.set_pause_state(PauseState.PAUSED_NEW)
-                    self._has_paused = True
-                yield LOOK_EVERY_S
-        finally:
-            if self._has_paused:
-                scheduler.set_pause_state(PauseState.UNPAUSED)
-            self._has_paused = False
+    def __init__(self, scheduler: Any) -> None:
+        self._scheduler = scheduler
 
-    def note_callers_pause(self) -> None:
-        self._has_paused = False
+    def hold(self) -> bool:
+        """Return whether any has yet to end."""
+        scheduler = self._scheduler
+        may_start = functools.partial(getattr(type(scheduler), MAY_START), scheduler)
+        setattr(scheduler, MAY_START, lambda it: _has_begun(it) and may_start(it))
+        preempted = (it for it in scheduler.requests.values() if it.status == RequestStatus.PREEMPTED)
+        if not (scheduler.running or any(map(_has_begun, preempted))):
+            return False
+        if scheduler.pause_state == PauseState.PAUSED_ALL or (
+            scheduler.pause_state == PauseState.PAUSED_NEW and not scheduler.running
+        ):
+            raise reshard.Conflict("the engine is paused, so its requests can't finish; resume it")
+        return True
+
+    def release(self) -> None:
+        vars(self._scheduler).pop(MAY_START, None)
+
+
+def _has_begun(request: Any) -> bool:
+    return bool(request.num_output_tokens or request.num_computed_tokens)

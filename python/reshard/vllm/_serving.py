@@ -9,6 +9,7 @@ from typing import Any
 
 import reshard
 from reshard import serving
+from reshard._engines import sequence
 from reshard._engines.bell import listening
 from reshard._engines.least_step import Weights
 from reshard._engines.readiness import loaded_by_all
@@ -16,6 +17,7 @@ from reshard._engines.readiness import loaded_by_all
 from ._guard import Guard
 from ._labels import GATE, Labels
 from ._patch import names_reshard, uses_reshard
+from ._sequence import Load
 
 #: What a framework that embeds the server wants called before each load.
 BEFORE_LOAD: list[Callable[[serving.Update], None]] = []
@@ -39,6 +41,20 @@ class Followed(serving.Followed):
 
     async def _identify(self, scope: serving.Scope) -> str:
         return await self.engine(scope).id()
+
+    def _starts_empty(self, scope: serving.Scope) -> bool:
+        return bool(scope["app"].state.args.load_format == "dummy")
+
+    def _check_turns(self, scope: serving.Scope) -> None:
+        config = scope["app"].state.engine_client.vllm_config
+        if _shares_experts(config) and config.parallel_config.local_engines_only:
+            raise reshard.InvalidArgument(
+                "servers that share experts load together, so they can't take turns; leave out --max-paused"
+            )
+
+
+def _shares_experts(config: Any) -> bool:
+    return bool(config.parallel_config.data_parallel_size > 1 and config.model_config.is_moe)
 
 
 class Replica:
@@ -66,27 +82,13 @@ class Replica:
         return sum(answers)
 
     async def apply(self, update: serving.Update) -> int:
-        client, config = self._client, self._client.vllm_config
         for listener in BEFORE_LOAD:
             listener(update)
-        # Each engine loads between two of its own steps, but those that share experts must all be stopped.
-        shares_experts = config.parallel_config.data_parallel_size > 1 and config.model_config.is_moe
-        pauses = shares_experts and not await client.is_paused()
-        try:
-            if pauses:
-                await self._ask("reshard_pause", update.running, update.timeout)
-            # Each would decide by its own requests, and one might load alone.
-            if shares_experts and update.running == "finish" and any(await self._ask("reshard_running")):
-                if pauses:
-                    raise reshard.Timeout("running requests haven't finished in time; raise the timeout")
-                raise reshard.Conflict("the engine is paused, so its requests can't finish; resume it")
-            recomputed: int = sum(await self._ask("reshard_apply", list(update)))
-            # The core answers no question during the long step that computes the caches again.
-            GATE.see(Weights(str(update.version), update.step, update.step))
-            return recomputed
-        finally:
-            if pauses:
-                await client.resume_generation()
+        may_wait = update.running == "finish" or _shares_experts(self._client.vllm_config)
+        recomputed = await sequence.run(Load(self._ask, update, may_wait=may_wait), update.timeout)
+        # The core answers no question during the long step that computes the caches again.
+        GATE.see(Weights(str(update.version), update.step, update.step))
+        return recomputed
 
     async def loaded(self) -> serving.Loaded | None:
         return loaded_by_all(await self._ask("reshard_loaded"))

@@ -64,6 +64,8 @@ def extend_worker() -> None:
     Worker.reshard_rename = _rename
     Worker.reshard_learn = _learn
     Worker.reshard_stage = _stage
+    Worker.reshard_pending = lambda worker: worker.weight_transfer_engine.pending()
+    Worker.reshard_confirm = _confirm
     Worker.reshard_apply = _apply
 
 
@@ -166,6 +168,8 @@ def _begin(worker: Worker, method: str, *arguments: Any) -> bool:
             engine.errand = Errand(engine.planning_ahead(Update(*arguments[0])))
         elif method == "reshard_stage":
             engine.errand = Errand(engine.following(Update(*arguments[0]), loads=False, bell=arguments[1]))
+        elif method == "reshard_confirm":
+            engine.errand = Errand(engine.confirming(arguments[0] and Update(*arguments[0])))
         elif method == "reshard_apply":
             engine.errand = Errand(engine.following(Update(*arguments[0]), loads=True))
     return _advance(worker)
@@ -186,7 +190,7 @@ def _advance(worker: Worker) -> bool:
 
 def _label(worker: Worker) -> str | None:
     engine = worker.weight_transfer_engine
-    return None if engine.label is None else Weights(engine.label, engine.step, engine.step).tag()
+    return engine.label and Weights(engine.label, engine.step, engine.step, model=engine.model_name).tag()
 
 
 def _rename(worker: Worker, name: str | None) -> None:
@@ -200,6 +204,10 @@ def _learn(worker: Worker, update: list[Any]) -> None:
 def _stage(worker: Worker, update: list[Any], _bell: str) -> int | None:
     """It opens no update of vLLM's, in which the engine might have to do without its KV cache."""
     return _failing_last(worker, lambda: int(worker.weight_transfer_engine.stage(Update(*update))))
+
+
+def _confirm(worker: Worker, fields: list[Any] | None) -> None:
+    _failing_last(worker, lambda: worker.weight_transfer_engine.confirm(fields and Update(*fields)))
 
 
 def _apply(worker: Worker, fields: list[Any]) -> None:

@@ -33,6 +33,7 @@ from reshard._engines.forms import Form, forms_in
 from reshard._engines.listing import RankListing
 from reshard._engines.live import LiveFollower
 from reshard._engines.progress import show_at
+from reshard._engines.sequence import ask_catalog
 from reshard._engines.settings import Settings
 from reshard.serving import Update
 
@@ -48,9 +49,6 @@ from ._streamed import spooled
 from ._worker import extend_worker
 from ._writing import Writing
 
-#: How long an update waits to hear that the version which an initialisation has named still exists.
-CONFIRM_S = 3.0
-
 
 class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
     """Each update with `{"version": N}` loads all of that version."""
@@ -64,7 +62,8 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
     drafts: Sequence[Draft] = ()
     #: The engine's `weight_version`, or None while the model has the weights that it started with.
     label: str | None = None
-    #: The training step of the version that the label names.
+    #: The model and the training step of the version that the label names.
+    model_name: str | None = None
     step: int | None = None
     #: Whether vLLM has unmapped the model's memory, so that to touch it would end the process.
     is_asleep = False
@@ -76,8 +75,6 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
     _loaded: int | None = None
     #: That of the loaded version.
     _fingerprint: str | None = None
-    #: The version that the last initialisation has looked up for the next update.
-    _announced: reshard.Info | None = None
     _load: Load | None = None
     #: The version that `learn_ahead` is for.
     _ahead: reshard.Held | None = None
@@ -152,6 +149,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             self._writing.torn, load.proven, self._loaded = False, True, self._pending[0].version
             self._fingerprint, self.step = fingerprint_of(self._pending[0]), self._pending[0].step
             self.label, init = str(self._loaded), self._connected()[1]
+            self.model_name = init.model
             self.base.take(init.url, init.model, self._pending[0])
             self._known = self._known or load.forms
         finally:
@@ -182,23 +180,26 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             store = yield from aside(lambda: reshard.connect(init.url))
             yield from self.disconnecting()
             self.listing.read((store, init.model))
-        self._session, self._announced = (store, replace(init, version=None)), None
+        self._session = store, replace(init, version=None)
         if self._follower:
             self._follower.ahead = init.ahead
         if init.version is None:
             return
         version = natural("version", init.version)
-        self._announced = info = yield from aside(lambda: store.info(init.model, version))
+        info = yield from aside(lambda: store.info(init.model, version))
         # An update that was left open keeps its buffers, and a sleeping model is planned for in its update.
         if self._pending is None and not self.is_asleep:
             yield from self._prepare(info)
             yield from self._thaw()
 
-    def receiving(self, update: UpdateInfo, *, loads: bool = True) -> Steps[None]:
+    def receiving(self, update: UpdateInfo, *, loads: bool = True, is_confirmed: bool = False) -> Steps[None]:
+        """It asks the catalog whether the version still exists, unless the caller just has."""
         self._was_dropped = False
         self._release()
         try:
-            yield from self._receive(natural("version", update.version), update.model, update.fingerprint)
+            yield from self._receive(
+                natural("version", update.version), update.model, update.fingerprint, is_confirmed
+            )
             if loads and self._load and self._pending and (held := self._pending[1]):
                 names, timeout = self._load.streamed, lambda: self._connected()[1].timeout
                 self._streamed = yield from aside(lambda: spooled(held, names, timeout))
@@ -212,7 +213,24 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         yield from self._joining(update)
         if bell is not None:
             yield from ringing(bell, self._stage_alike(update))
-        yield from self.receiving(UpdateInfo(update.version, update.model, update.fingerprint), loads=loads)
+        wanted = UpdateInfo(update.version, update.model, update.fingerprint)
+        yield from self.receiving(wanted, loads=loads, is_confirmed=True)
+
+    def confirming(self, update: Update | None) -> Steps[None]:
+        """Ask the catalog about a follower's version, or else about the one that a trainer has given."""
+        store, init = self._connected()
+        if wanted := update or (self._pending and self._pending[0]):
+            yield from aside(lambda: ask_catalog(store, init.model, init.pin, wanted.version))
+
+    def confirm(self, update: Update | None) -> None:
+        self._run(self.confirming(update))
+
+    def pending(self) -> list[str | int] | None:
+        """The model, the number and the fingerprint of the version that `finish_weight_update` would load."""
+        if self._pending is None or self._load is None or self.is_asleep:
+            return None
+        info = self._pending[0]
+        return [self._connected()[1].model, info.version, fingerprint_of(info)]
 
     def planning_ahead(self, update: Update) -> Steps[None]:
         """An engine that has never had weights gets ready for `learn_ahead`."""
@@ -348,7 +366,9 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
                 'the engine\'s weights are asleep; call wake_up(tags=["weights"]) before an update'
             )
 
-    def _receive(self, version: int, model: str | None, fingerprint: str | None) -> Steps[None]:
+    def _receive(
+        self, version: int, model: str | None, fingerprint: str | None, is_confirmed: bool
+    ) -> Steps[None]:
         store, init = self._connected()
         if model not in (None, init.model):
             raise reshard.Conflict(f"the update is of model {model!r}, but this engine reads {init.model!r}")
@@ -357,11 +377,10 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         _reload.check_allowed(self.model)
         deadline, follower = Deadline(init.timeout, TRANSFER_TIMEOUT), self._follower
         staged = (yield from aside(lambda: follower.freeze(version))) if follower else None
-        announced, self._announced = self._announced, None
-        if staged is not None and fingerprint is None:
+        if staged is not None and (fingerprint is None or not is_confirmed):
             # The version may be gone by now.
-            info = yield from aside(lambda: _look_up(store, init.model, version, announced, deadline))
-            fingerprint = fingerprint_of(info)
+            info = yield from aside(lambda: store.info(init.model, version, timeout=deadline.left()))
+            fingerprint = fingerprint or fingerprint_of(info)
         if staged is not None and fingerprint != fingerprint_of(staged):
             yield from aside(self._drop_load())
         load = self._load
@@ -489,18 +508,6 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         self._session = self._loaded = None
         self.listing.read(None)
         return closing.close
-
-
-def _look_up(
-    store: reshard.Store, model: str, version: int, announced: reshard.Info | None, deadline: Deadline
-) -> reshard.Info:
-    """A version that an initialisation has staged is loaded even while the cluster is away."""
-    if announced is None or announced.version != version:
-        return store.info(model, version, timeout=deadline.left())
-    try:
-        return store.info(model, version, timeout=min(deadline.left(), CONFIRM_S))
-    except (reshard.Timeout, reshard.Unavailable):
-        return announced
 
 
 # vLLM imports this module only in workers that use this back end.

@@ -24,7 +24,7 @@ from reshard._engines.polling import pause_after
 from reshard._following import Running, running_of
 
 from . import _questions
-from ._publishing import Publishing
+from ._publishing import Kept, Publishing
 from ._signing import signed
 
 #: The workers' timeout in place of `math.inf`, which JSON lacks. It is over 30 years.
@@ -67,9 +67,15 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
 
     init_info_cls = ReshardTrainerInitInfo
 
-    def __init__(self, init: ReshardTrainerInitInfo, client: VLLMWeightSyncClient, source: Any) -> None:
+    def __init__(
+        self,
+        init: ReshardTrainerInitInfo,
+        client: VLLMWeightSyncClient,
+        source: Any,
+        kept: Kept | None = None,
+    ) -> None:
         super().__init__(client=client, source=source, is_sender=init.is_sender, rank=init.rank)
-        self._init, self._publishing = init, Publishing(init, source, client)
+        self._init, self._publishing = init, Publishing(init, source, client, kept)
         self._staged: int | None = None
         #: That of the version which the sender has last staged.
         self._fingerprint: str | None = None

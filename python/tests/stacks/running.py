@@ -5,6 +5,8 @@ import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+import requests
 import torch
 from test_timeline import replica_that
 from transformers import DynamicCache
@@ -133,3 +135,31 @@ def check(server, store, model: str, trainer: torch.nn.Module, running: str) -> 
     for prompt in (PROMPT, PROMPT + tokens):
         tokens, values, _ = server.sample(prompt, 8)
         assert worst_error((prompt, tokens, values, [cost.version] * 8), references) < TOLERANCE
+
+
+def staged(server, store, model: str, version: int, **fields) -> dict:
+    """Stage a version as a follower does, and return the fields that load it."""
+    info = store.info(model, version)
+    update = {"model": model, "version": version, "run": info.run, "time_ms": round(info.time * 1000)}
+    update |= {"pin": None, "name": None, "timeout": 600, **fields}
+    server.post_signed("reshard/stage", **update)
+    return update
+
+
+def check_a_rollback_while_requests_finish(server, store, model: str, source) -> None:
+    """The follower's last word is from before the pin moved back, so only the engine can notice."""
+    options = {} if isinstance(source, dict) else {"names": "checkpoint"}
+    with Publisher(store, model, source, **options) as publisher:
+        with store.follow(model, server.url, pin="live") as follower:
+            follower.wait(publisher.publish(pin="live").wait())
+        update = staged(server, store, model, publisher.publish().wait(), pin="live", running="finish")
+    for version in (2, 1):
+        store.pin(model, version, "live", move=True)
+    body = {"prompt": [5, 17], "max_tokens": 500, "ignore_eos": True, "stream": True}
+    with requests.post(f"{server.url}/v1/completions", json=body, stream=True) as answer:
+        next(lines := answer.iter_lines())
+        with pytest.raises(requests.HTTPError) as refused:
+            server.post_signed("reshard/apply", **update)
+        lines.close()
+    assert "the pin has moved back" in refused.value.response.text
+    assert server.versions_of_an_answer() == ["1"]

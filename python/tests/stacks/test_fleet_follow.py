@@ -25,6 +25,8 @@ def server(cluster, tmp_path_factory):
     options = "--load-format", "dummy", "--tensor-parallel-size", "2", "--middleware", "reshard.vllm.Followed"
     with serving(folder, *options, dev_mode=False) as server:
         assert requests.get(f"{server.url}/health").status_code == 503
+        with pytest.raises(requests.HTTPError, match="503"):
+            server.answer([5, 17])
         yield server
 
 
@@ -90,6 +92,10 @@ def test_a_wrong_shape_is_named_and_the_engine_serves_on(server, store, model, t
 @pytest.mark.parametrize("choice", ["keep", "recompute", "finish"])
 def test_running_requests_get_the_choice_and_later_ones_no_old_prefix(server, store, model, trainer, choice):
     running.check(server, store, model, trainer, choice)
+
+
+def test_a_version_that_is_rolled_back_while_requests_finish_is_not_loaded(server, store, model, trainer):
+    running.check_a_rollback_while_requests_finish(server, store, model, trainer)
 
 
 def test_no_answer_is_older_than_the_step_that_it_demands(server, store, model, trainer):

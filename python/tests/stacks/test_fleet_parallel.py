@@ -4,10 +4,10 @@ from pathlib import Path
 
 import pytest
 import requests
-from test_following import until
 
 from reshard.torch import Publisher
 
+from . import running, trainers
 from .assuming import check_assuming
 from .models import mixture, nudge, save
 from .server import serving
@@ -55,6 +55,8 @@ def test_each_rank_pulls_its_own_part_and_gets_the_weights_of_a_cold_start(
         check_assuming(store, f"{model}-next", server, trainer, size / 5)
         if layout == "experts":
             check_finishing(server, store, f"{model}-finished", trainer)
+            running.check_a_rollback_while_requests_finish(server, store, f"{model}-undone", trainer)
+            check_a_trainers_update_under_load(server, f"{model}-sent", trainer)
 
 
 def check_finishing(server, store, model, trainer) -> None:
@@ -69,9 +71,6 @@ def check_finishing(server, store, model, trainer) -> None:
     update |= {"pin": None, "name": None, "running": "finish"}
     before = server.checksums()
 
-    def is_running() -> bool:
-        return any(server.post_signed("collective_rpc", method="reshard_running")["results"])
-
     def refusal(timeout: float) -> str:
         with pytest.raises(requests.HTTPError) as raised:
             server.post("reshard/apply", **update, timeout=timeout)
@@ -83,11 +82,21 @@ def check_finishing(server, store, model, trainer) -> None:
         server.post("pause?mode=keep")
         assert "the engine is paused" in refusal(600)
         server.post("resume")
-        until(is_running)
-        server.post_signed("collective_rpc", method="reshard_pause", args=["finish", 0])
-        assert is_running()
-        server.post("resume")
         assert any(lines)
     with store.follow(model, server.url, running="finish") as follower:
         follower.wait(2)
     assert server.versions_of_an_answer() == ["2"]
+
+
+def check_a_trainers_update_under_load(server, model, trainer) -> None:
+    """Nobody pauses the engines, and a request runs on one of them."""
+    engine = trainers.engine(0, server.url, model, trainer)
+    nudge(trainer, by=0.3)
+    engine.stage_weights()
+    body = {"prompt": PROMPT, "max_tokens": 500, "ignore_eos": True, "stream": True}
+    with requests.post(f"{server.url}/v1/completions", json=body, stream=True) as answer:
+        next(lines := answer.iter_lines())
+        version = engine.send_weights()
+        lines.close()
+    engine.shutdown()
+    assert server.versions_of_an_answer() == [str(version)] and server.answers_as(trainer, PROMPT)

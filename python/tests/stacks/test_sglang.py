@@ -1,6 +1,7 @@
 """A real SGLang on two tensor-parallel ranks, which starts with no weights and follows a trainer."""
 
 import asyncio
+import copy
 import json
 import re
 import subprocess
@@ -12,6 +13,7 @@ import pytest
 import requests
 import torch
 from conftest import COMMAND
+from sglang.srt.managers import io_struct
 from starlette.applications import Starlette
 from starlette.middleware import Middleware
 from starlette.responses import PlainTextResponse
@@ -23,6 +25,7 @@ import reshard
 from reshard._engines.least_step import Weights
 from reshard.sglang import _openai, _pauses, _rank
 from reshard.sglang._calls import ReshardCall
+from reshard.sglang._running import Requests
 from reshard.sglang._serving import Replica
 from reshard.torch import Publisher
 
@@ -104,6 +107,8 @@ def test_an_engine_that_has_never_had_weights_is_unready_and_refuses_what_doesnt
     """This comes first, since a load tells the engine what its tensors are."""
     for path in ("health", "health_generate", "ready"):
         assert requests.get(f"{server.url}/{path}").json()["message"] == "no follower has called yet"
+    with pytest.raises(requests.HTTPError, match="503"):
+        server.answer(PROMPT)
     before, follower = server.checksums(), store.follow(model, server.url)
     refuses_each_misfit(store, model, follower, but="an untied head")
     assert server.checksums() == before
@@ -393,6 +398,27 @@ def test_the_engine_serves_while_staging_waits_for_the_cluster(server, cluster, 
 @pytest.mark.parametrize("choice", ["keep", "recompute", "finish"])
 def test_running_requests_get_the_choice_and_later_ones_no_old_prefix(server, store, model, trainer, choice):
     running.check(server, store, model, trainer, choice)
+
+
+def test_a_version_that_is_rolled_back_while_requests_finish_is_not_loaded(server, store, model, trainer):
+    running.check_a_rollback_while_requests_finish(server, store, model, trainer)
+
+
+@pytest.mark.parametrize("kind", ["beams", "embeddings"])
+def test_a_load_waits_for_a_request_that_sglang_cannot_compute_again(kind):
+    asked = mock.Mock(io_struct.TokenizedGenerateReqInput, input_embeds=None)
+    asked.sampling_params = SimpleNamespace(beam_width=None)
+    plain, state = copy.copy(asked), SimpleNamespace()
+    begun = mock.Mock(beam_group=None, input_embeds=None, finished=lambda: False)
+    if kind == "beams":
+        asked.sampling_params, begun.beam_group = SimpleNamespace(beam_width=2), object()
+    else:
+        asked.input_embeds = begun.input_embeds = [[1.0]]
+    assert Requests(mock.Mock(request_lists=lambda: {"running": [begun]})).unresumable() == [begun]
+    hold, resume = ReshardCall(method="hold", arguments=("recompute",)), ReshardCall(method="resume")
+    with mock.patch.object(_pauses, "get_disagg"):
+        assert _pauses.add_requests(state, [hold, asked, plain])[0][1] == [hold, plain]
+        assert asked in _pauses.add_requests(state, [resume])[0][1]
 
 
 def test_no_answer_is_older_than_the_step_that_it_demands(server, store, model, trainer):

@@ -14,6 +14,7 @@ from unittest import mock
 import every_family
 import peft
 import pytest
+import requests
 import torch
 from conftest import COMMAND
 from known import known_bug
@@ -31,6 +32,7 @@ from vllm.distributed.weight_transfer import HTTPVLLMWeightSyncClient
 
 import reshard
 from reshard.torch import Publisher, iter_weights
+from reshard.vllm import _samples
 from reshard.vllm._publishing import Publishing
 from reshard.vllm.trainer import ReshardTrainerInitInfo
 
@@ -499,6 +501,19 @@ def test_samples_of_a_server_that_has_lost_the_last_sync_are_made_again(server, 
     assert greedy(trainer) == expected and server.version() == "1"
 
 
+def test_samples_of_a_replica_that_a_balancer_has_hidden_are_refused(server, checkpoint, model, tmp_path):
+    trainer = trl_job.make(checkpoint, server.url, model, tmp_path, "grpo")
+    trainer.vllm_generation.sync_weights()
+
+    def relabel(reply, **_) -> None:
+        """The other replica is this one with the label that it had at its start."""
+        reply._content = reply.content.replace(b'"version":"1"', b'"version":"default"')
+
+    trainer.vllm_generation.vllm_client.session.hooks["response"].append(relabel)
+    with pytest.raises(reshard.InvalidArgument, match="has answered with weights 'default'"):
+        greedy(trainer)
+
+
 def test_a_fleet_waits_for_its_replica_and_not_for_an_evaluator(server, checkpoint, store, model, tmp_path):
     trainer = trl_job.make(checkpoint, server.url, model, tmp_path, "fleet", timeout=10)
     evaluator = store._listing(model, "evaluator")
@@ -519,11 +534,61 @@ def test_a_fleets_request_is_repeated_until_a_replica_with_a_version_answers(
     def follow_again(*_, **__) -> None:
         followers[:] = followers or [store.follow(model, server.url)]
 
-    # As behind a proxy that drops it.
-    assert session.headers.pop("X-Reshard-Needs-Version")
+    # As behind a proxy that drops the headers.
+    session.post = functools.partial(lambda post, url, headers, **it: post(url, **it), session.post)
     session.hooks["response"].append(follow_again)
     assert greedy(trainer) == expected
     followers[0].wait()
+
+
+@pytest.mark.parametrize("replica", ["of another model", "behind"])
+def test_a_fleet_takes_no_sample_of_other_weights(server, checkpoint, store, model, tmp_path, replica):
+    trainer = trl_job.make(checkpoint, server.url, model, tmp_path, "fleet", timeout=600)
+    with store.follow(model, server.url):
+        trainer.vllm_generation.sync_weights()
+    client = trainer.vllm_generation.vllm_client
+    if replica == "behind":
+        trainer.state.global_step = 1
+        with mock.patch.object(reshard.Store, "_wait_for_replicas"):
+            trainer.vllm_generation.sync_weights()
+    else:
+        # It has the same number and step.
+        with (
+            Publisher(store, f"{model}-other", llama(1)) as other,
+            store.follow(f"{model}-other", server.url) as it,
+        ):
+            it.wait(other.publish(step=0).wait())
+    # TRL's own adapter would repeat the request for 14 s.
+    client.session.mount("http://", requests.adapters.HTTPAdapter())
+    with pytest.raises(Exception, match=r"503.*(demands step 1|needs a version of)"):
+        greedy(trainer)
+
+
+def test_a_fleets_replica_refuses_a_trainer_that_needs_other_logprobs(server):
+    client = VLLMClient(server.url)
+    _samples.insist_on_a_version(client, _samples.Demands(["policy"]), True, 0)
+    with mock.patch.object(client.session, "post", side_effect=OSError) as post, pytest.raises(OSError):
+        client.generate([[5, 17]], temperature=0.7)
+    assert post.call_args.kwargs["headers"][_samples.LOGPROBS] == "processed_logprobs"
+    reply = requests.post(
+        f"{server.url}/v1/completions", json={}, headers={_samples.LOGPROBS: "raw_logprobs"}
+    )
+    assert reply.status_code == 400 and "--logprobs-mode raw_logprobs" in reply.text
+
+
+def test_a_replaced_trainer_that_syncs_after_its_training_leaves_the_model_to_its_successor(
+    server, checkpoint, store, model, tmp_path
+):
+    trainer = trl_job.make(checkpoint, server.url, model, tmp_path, "fleet")
+    sender = reshard.trl._FleetSender(trainer, [reshard.trl.Fleet(model, replicas=0)], None, None)
+    for _ in range(2):
+        sender.send()
+        sender.on_train_end()
+    with Publisher(store, model, llama(1)) as successor:
+        successor.publish(step=100).wait()
+        with pytest.raises(reshard.Conflict):
+            sender.send()
+        assert successor.publish(step=101).wait() == 4
 
 
 def test_a_trainer_that_cannot_sync_is_refused_with_the_remedy(server, checkpoint, model, tmp_path):

@@ -18,6 +18,7 @@ import torch
 import reshard
 from reshard._torch.tensors.boxes import whole_cut
 from reshard._torch.tensors.mapped import Mapped
+from reshard.torch import Publisher
 
 from .models import llama, save
 from .verl_job import THE_LINE
@@ -135,6 +136,28 @@ def test_a_nan_is_published_only_if_it_is_allowed(store, model, allowed):
         with refusal:
             asyncio.run(engine.send_weights(trainer))
             assert store.latest(model) == 1
+        engine._shutdown_trainer_engine()
+
+
+def test_a_replaced_job_whose_replicas_change_leaves_the_model_to_its_successor(store, model):
+    from reshard.verl.engine import CheckpointEngine
+
+    trainer = SimpleNamespace(module=llama(0), engine_config=SimpleNamespace(strategy="fsdp2"))
+    engine, replicas = CheckpointEngine(1, model), []
+
+    def add_a_replica_and_sync() -> None:
+        replicas.append(mock.Mock(**{"collective_rpc.remote.return_value": [{"dtype": "bfloat16"}]}))
+        engine.configure_targets(replicas, [1] * len(replicas))
+        asyncio.run(engine.send_weights(trainer))
+
+    with mock.patch("ray.get", lambda answers, timeout=None: answers):
+        for _ in range(2):
+            add_a_replica_and_sync()
+        with Publisher(store, model, llama(1)) as successor:
+            successor.publish(step=100).wait()
+            with pytest.raises(reshard.Conflict):
+                add_a_replica_and_sync()
+            assert successor.publish(step=101).wait() == 4
         engine._shutdown_trainer_engine()
 
 

@@ -7,26 +7,22 @@ from unittest import mock
 import pytest
 from vllm.distributed.kv_transfer.kv_connector.v1.example_connector import ExampleConnector
 from vllm.distributed.kv_transfer.kv_connector.v1.multi_connector import MultiConnector
-from vllm.v1.engine.core import DPEngineCoreProc
+from vllm.v1.core.sched.interface import PauseState
+from vllm.v1.core.sched.scheduler import Scheduler
+from vllm.v1.engine.core import EngineCoreProc
+from vllm.v1.request import RequestStatus
 
 import reshard
 from reshard.vllm._caches import clear_caches
 from reshard.vllm._core import Updates
+from reshard.vllm._running import Finishing
 
 
-@pytest.mark.parametrize(
-    ("is_running", "is_paused", "resets", "refusal"),
-    [
-        (True, False, True, reshard.Conflict),
-        (True, True, True, None),
-        (False, False, True, None),
-        (False, False, False, reshard.Unavailable),
-    ],
-)
-def test_a_load_that_would_mix_versions_is_refused(is_running, is_paused, resets, refusal):
-    core = mock.Mock(DPEngineCoreProc, engines_running=is_running, model_executor=mock.Mock())
+@pytest.mark.parametrize(("resets", "refusal"), [(True, None), (False, reshard.Unavailable)])
+def test_a_load_that_would_keep_old_caches_is_refused(resets, refusal):
+    core = mock.Mock(EngineCoreProc, model_executor=mock.Mock())
     core.scheduler = mock.Mock(get_kv_connector=lambda: None, running=[])
-    core.is_scheduler_paused.return_value, core.reset_prefix_cache.return_value = is_paused, resets
+    core.reset_prefix_cache.return_value = resets
     core.model_executor.collective_rpc.return_value, core._weight_version = ["2"], "1"
     loads = []
     call = functools.partial(
@@ -35,6 +31,25 @@ def test_a_load_that_would_mix_versions_is_refused(is_running, is_paused, resets
     error = Updates(core).collective_rpc(call).exception()
     assert isinstance(error, refusal or type(None))
     assert (len(loads), core._weight_version) == ((0, "1") if refusal else (1, "2"))
+
+
+def test_finishing_waits_for_a_preempted_request_and_starts_no_other():
+    scheduler = object.__new__(Scheduler)
+    new, preempted = (
+        mock.Mock(status=status, num_output_tokens=tokens, num_computed_tokens=0)
+        for status, tokens in ((RequestStatus.WAITING, 0), (RequestStatus.PREEMPTED, 3))
+    )
+    scheduler.running, scheduler.requests = [], {"new": new, "preempted": preempted}
+    scheduler._pause_state, finishing = PauseState.UNPAUSED, Finishing(scheduler)
+
+    def may_start() -> list[bool]:
+        return [scheduler._handle_blocked_waiting_request(it) for it in (new, preempted)]
+
+    assert finishing.hold() and may_start() == [False, True]
+    del scheduler.requests["preempted"]
+    assert not finishing.hold()
+    finishing.release()
+    assert may_start() == [True, True]
 
 
 def test_an_idle_core_answers_for_its_workers_only_for_a_while():

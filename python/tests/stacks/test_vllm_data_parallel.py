@@ -10,7 +10,7 @@ from PIL import Image
 
 from reshard.vllm import _questions
 
-from . import trainers
+from . import running, trainers
 from .models import llava
 from .server import serving
 
@@ -52,6 +52,15 @@ def test_every_engine_takes_a_version_and_forgets_the_images_it_has_seen(server,
     server.post("reset_prefix_cache")
     server.post("reset_encoder_cache")
     assert before[0] != after[0] == after[1] and answers(server) == after
+
+
+def test_an_idle_engine_does_not_load_while_the_other_finishes_a_request(server, store, model, tmp_path):
+    running.check_a_rollback_while_requests_finish(server, store, model, llava(1, tmp_path))
+    for engine in (0, 1):
+        answer = post_to(
+            server, engine, "v1/completions", prompt=[5], max_tokens=1, return_weight_versions=True
+        )
+        assert [it["version"] for it in answer["choices"][0]["weight_versions"]] == ["1"]
 
 
 def test_workers_whose_server_was_only_cut_off_return_with_their_version(server, store, model, tmp_path):

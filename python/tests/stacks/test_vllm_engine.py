@@ -138,10 +138,27 @@ def test_even_a_first_version_is_staged_with_the_model_untouched(
     pair.run(rank.initialise, {**init, "version": version})
     pair.run(rank.wait_until_staged, version)
     assert pair.run(rank.weights) == old
-    # The update is only a copy, so it needs nothing of the cluster.
+    pair.run(rank.receive, version)
+    # The load is only a copy, so it needs nothing of the cluster.
     with own_cluster.paused():
-        pair.run(rank.update, version)
+        pair.run(rank.finish)
     assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
+
+
+def test_a_staged_version_is_not_taken_while_nobody_can_tell_if_it_was_removed(
+    pair, own_cluster, model, publish, start
+):
+    init = {"model": model, "url": own_cluster.url}
+    pair.run(rank.boot, start, init)
+    old = pair.run(rank.weights)
+    with reshard.connect(own_cluster.url) as store:
+        version, _ = publish(llama(1), store)
+        pair.run(rank.initialise, {**init, "version": version, "timeout": 5})
+        pair.run(rank.wait_until_staged, version)
+        store.remove(model, version)
+    with own_cluster.paused():
+        assert set(errors(pair, version)) <= {reshard.Timeout, reshard.Unavailable}
+    assert pair.run(rank.weights) == old
 
 
 def test_a_streamed_version_is_loaded_without_the_cluster(pair, own_cluster, model, publish, start):

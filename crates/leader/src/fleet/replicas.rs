@@ -1,6 +1,6 @@
 //! Works out, when somebody asks, how one version has come to a model's replicas.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use reshard_catalog::Model;
 use reshard_wire::{
@@ -119,6 +119,20 @@ impl<'a> Replicas<'a> {
         };
         let mut dead = Vec::from_iter(self.groups().filter_map(first_to_die));
         dead.sort_by_key(|((_, ms), _)| Reverse(*ms));
+        // An engine and its follower are one replica, and all that their lines share is the host.
+        let mut unpaired = BTreeMap::<(&str, bool), usize>::new();
+        dead.retain(|(_, report)| {
+            if !report.is_followed && report.follower.is_none() {
+                return true;
+            }
+            let others = unpaired.entry((&report.host, !report.is_followed)).or_default();
+            if *others > 0 {
+                *others -= 1;
+                return false;
+            }
+            *unpaired.entry((&report.host, report.is_followed)).or_default() += 1;
+            true
+        });
         let recent = dead.partition_point(|((_, ms), _)| self.now_ms.saturating_sub(*ms) < RECENT_MS);
         let deaths = dead.into_iter().take(DEATHS_LISTED).map(|((absence, ms), report)| Death {
             name: report.name.clone(),

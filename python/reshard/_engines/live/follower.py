@@ -64,22 +64,22 @@ class LiveFollower(Follower):
         return self._received
 
     def fetch(self, info: reshard.Info, deadline: Deadline, pin: str | None = None) -> None:
-        self._open()
+        self._open(deadline)
         super().fetch(info, deadline, pin)
 
     def check_again(self, timeout: float | None) -> None:
-        with self._changed:
+        with self._using:
             staged = self._staged().staged
             self._ready = _Ready(staged, staged._check(timeout))
 
     def copy(self, shards: Sequence[reshard.Shard]) -> None:
         """Copy parts of the version that `write` would write to other arrays."""
-        with self._changed:
+        with self._using:
             self._staged().staged.copy(shards)
 
     def write(self) -> None:
         """If it raises, the weights may be of no version."""
-        with self._changed:
+        with self._using:
             (staged, checked), self._ready = self._staged(), None
             with staged:
                 self._written = staged.version
@@ -92,7 +92,7 @@ class LiveFollower(Follower):
             if self._is_open:
                 self._reader.close()
         self._thread.join()
-        with self._opening:
+        with self._opening, self._using:
             self._ready = None
 
     def _staged(self) -> _Ready:
@@ -100,8 +100,10 @@ class LiveFollower(Follower):
             raise reshard.Conflict("no version is staged")
         return self._ready
 
-    def _open(self) -> None:
-        with self._opening:
+    def _open(self, deadline: Deadline) -> None:
+        if not self._opening.acquire(timeout=min(deadline.left(), threading.TIMEOUT_MAX)):
+            raise reshard.Timeout("the cluster hasn't answered about the version that the weights have")
+        try:
             if self._is_open:
                 return
             reader = self._open_reader()
@@ -111,15 +113,17 @@ class LiveFollower(Follower):
                 if self._closed:
                     return reader.close()
             if self._written:
-                reader._native.assume(self._written, reader._arrays, TRANSFER_TIMEOUT)
+                reader._native.assume(self._written, reader._arrays, deadline.left())
             # The first version's buffers are gone by now, but the allocator would keep the small ones.
             _native.trim_heap()
+        finally:
+            self._opening.release()
 
     def _take_next(self) -> None:
         # It opens straight after the pause, even if it stages nothing ahead: the version may soon be gone.
         with self._changed:
             self._changed.wait_for(lambda: self._frozen_at is None or self._closed)
-        self._open()
+        self._open(Deadline(None, TRANSFER_TIMEOUT))
         super()._take_next()
 
     def _version(self) -> int | None:
@@ -127,6 +131,10 @@ class LiveFollower(Follower):
 
     def _newest(self) -> int:
         return self._version() or self._written
+
+    def _forget(self, cancelled: reshard.Staged) -> None:
+        if self._ready is not None and self._ready.staged is cancelled:
+            self._ready = None
 
     def _take(self, staged: reshard.Staged, timeout: float | None) -> None:
         old, self._ready = self._ready, None

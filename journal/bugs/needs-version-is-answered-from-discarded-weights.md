@@ -1,6 +1,6 @@
 # A request that needed a version was answered by weights that were none
 
-**Found by** [the engines' record](../engine-record.md).
+**Found by** [the engines' record](../engine-record.md), and again by an independent tester (a model), who reset an engine's weights after its follower had stopped.
 
 **How it showed.** A load had [failed](two-http-processes-mix-their-updates.md), and for the next second requests with `X-Reshard-Needs-Version` got tokens labelled `unknown`. The label was true, but TRL's asynchronous loop
 trusts the header alone. The engine's own reload opens the same gap, and a request that was already running had no protection at all.
