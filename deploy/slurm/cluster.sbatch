@@ -64,7 +64,7 @@ stand_by() {
         ! is_over && ! is_down "$SLURMD_NODENAME" || return
         [[ -n $is_lost || -n $RESHARD_URL && -z $has_tried ]] || continue
         # A shutdown of the script's host kills all nodes. One that still runs keeps this one out.
-        if [[ -n $RESHARD_URL ]]; then reshard job node --index "$index" --again </dev/null & fi
+        if [[ -n $RESHARD_URL ]]; then reshard job node --index "$index" --again --salvage </dev/null & fi
         if [[ -n $is_lost ]]; then
             give_up "$scripts_host"
         else
@@ -253,9 +253,49 @@ await_ending_jobs() {
     done
 }
 
+# Prints a word for each model that this job keeps in its archive. All users can see it in a step's name.
+lasting_models() {
+    local model archive=${RESHARD_JOB_ARCHIVE-}
+    tr , '\n' <<<"${RESHARD_JOB_MODELS-}" | while IFS= read -r model; do
+        [[ -z $model ]] || md5sum <<<"${archive%/} $model" | cut -c-8
+    done
+}
+
+# A job that uploads the last versions of these models may take far longer than its grace. One whose command has submitted
+# this job may not even have begun that.
+await_predecessors() {
+    local steps jobs said=''
+    while ((${#warned[@]} == 0)); do
+        if steps=$(squeue --noheader --all --user="$UID" --steps --format='%A %j') &&
+            jobs=$(squeue --noheader --all --user="$UID" --states=RUNNING,SUSPENDED --Format='JobID: ,JobArrayID: '); then
+            steps=$(grep -F ' reshard-finish-' <<<"$steps"$'\n'"${RESHARD_JOB_AFTER-}" | grep -Ff <(lasting_models))
+            jobs=$(awk 'NR == FNR { ids[$1]; next } $1 in ids { print $2 }' <(echo "$steps") - <<<"$jobs")
+            [[ -n $jobs ]] || return
+            [[ $jobs == "$said" ]] || echo "Waiting for jobs that have yet to archive these models: ${jobs//$'\n'/ }" >&2
+            said=$jobs
+        fi
+        sleep 2
+    done
+}
+
+# Ends the script at a warning, and this part of its start too. bash would run no trap during a command in the foreground.
+unless_warned() {
+    local child
+    "$@" &
+    child=$!
+    while kill -0 "$child" 2>/dev/null && ((${#warned[@]} == 0)); do sleep 0.1; done
+    if ((${#warned[@]})); then
+        disown "$child" 2>/dev/null
+        kill -KILL "$child" 2>/dev/null
+        exit $((128 + $(kill -l "${warned[0]}")))
+    fi
+    wait "$child"
+}
+
 on_warning() {
     if [[ $1 != TERM ]] || ! is_cancelled; then
-        kill "-$1" -- "-$command" 2>/dev/null
+        # Slurm would have told only the script that the command stands for, and srun would pass it on to its tasks.
+        kill "-$1" "$command" 2>/dev/null
     elif [[ -z $watchdog ]]; then
         tell_command
         set -m
@@ -275,21 +315,25 @@ heed_warnings_until_gone() {
 main() {
     # From here on, each background job has a process group of its own, and no failure may skip the end.
     set -m +e
-    warned=() heeded=0 watchdog='' verdict=delete
+    warned=() heeded=0 watchdog='' verdict=delete sign=''
     trap end_nodes EXIT
     # A trap only takes note, since bash can lose track of its children if one runs commands during a wait.
     # shellcheck disable=SC2064 # Each trap has its own signal's name.
     for signal in "${warnings[@]}"; do trap "warned+=($signal)" "$signal"; done
     tell_hosts start
 
-    RESHARD_URL=$(reshard job url) || exit
+    unless_warned reshard job url >"$pipes/admin" || exit
+    RESHARD_URL=$(<"$pipes/admin")
     export RESHARD_URL
     unset RESHARD_JOB_SECRET
     if [[ -n ${RESHARD_JOB_ARCHIVE-}${RESHARD_JOB_MODELS-} ]]; then
+        await_predecessors
         await_ending_jobs
-        reshard job resume || exit
+        unless_warned reshard job resume || exit
         # A job that the command submits would inherit these, and go back to the same versions.
         unset RESHARD_JOB_IDS
+        sign=reshard-finish-$(lasting_models | head -n 100 | paste -sd-)
+        export RESHARD_JOB_AFTER="$SLURM_JOB_ID $sign"
     fi
 
     ((${#warned[@]} == 0)) || exit $((128 + $(kill -l "${warned[0]}")))
@@ -308,6 +352,8 @@ main() {
         heed_warnings_until_gone "-$command"
     fi
 
+    # This step tells later jobs to wait. It ends with its input, and so with this script.
+    [[ -z $sign ]] || exec 9> >(on_host "$SLURMD_NODENAME" --job-name="$sign" --mpi=none cat &>/dev/null)
     # The last versions of a command that has failed are archived too.
     finish
     case $? in

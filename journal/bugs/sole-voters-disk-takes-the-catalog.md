@@ -29,7 +29,9 @@ None.
 
 The loss has no fix, but nobody had chosen it: `init` took one voter without a word, and `status` said healthy. Since 0.7, `init` refuses fewer than three without `--few-voters`, and `status` has a line that names the risk.
 
-That line is no problem for `--check`. Jobs of one or two hosts, and every cluster just after a force, have too few voters for good reasons, and their scripts wait for the check. `up`, `job`, `restore` and the Helm chart take no flag,
-since their callers give a count of nodes or are recovering.
+At first that line failed no check, and `up`, `job`, `restore` and the Helm chart took no flag. So a cluster could stay at one voter after a force, with every check passing.
+Now each of those refuses to found a cluster with fewer than three voters unless it is asked to, and `status --check` fails with fewer than three unless it has the flag too, or the URL lists no more.
+
+The URL stands for the founder's choice. A note in the catalog would have needed a feature level, and clusters that were founded with the flag would have failed their check after the upgrade. A job of two hosts now needs `RESHARD_FEW_VOTERS=1`.
 
 `testing/system/tests/commands/deploy.rs` tests the refusal and the line. `test_without_the_only_voters_disk_nothing_is_answered_and_no_file_is_freed` has replaced the expected failure.

@@ -161,7 +161,7 @@ def cluster(
             host.start.remote(index, settings | job, token, timeout) for index, host in enumerate(hosts)
         ]
         ray.get(starts, timeout=timeout)
-        url = _wait_for_url(lines, job, timeout)
+        url = _wait_for_url(lines, settings | job, timeout)
         own = {**_without_archive(os.environ), **settings, "RESHARD_URL": url}
         if archive:
             _run(["resume"], own)

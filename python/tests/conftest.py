@@ -19,6 +19,8 @@ import reshard
 COMMAND = [sys.executable, "-m", "reshard"]
 #: Those tests have an environment of their own: run `scripts/megatron test`.
 collect_ignore = ["megatron"]
+# Many tests need only two nodes, or check a cluster just after a force.
+os.environ["RESHARD_FEW_VOTERS"] = "1"
 
 
 def is_stopped(pid: int, states: str = "TtZX") -> bool:

@@ -249,6 +249,14 @@ impl Model {
 }
 
 impl Catalog {
+    /// Whether the model's present series has this version.
+    pub fn has_archived(&self, model: &str, number: u64) -> bool {
+        self.models
+            .get(model)
+            .and_then(|it| it.archive.as_ref())
+            .is_some_and(|it| it.archived.contains(&number))
+    }
+
     pub(super) fn configure_archive(&mut self, name: &str, change: ArchiveChange) -> Result<()> {
         let knows_descent = self.feature_level() >= FeatureLevel::SECOND;
         let ArchiveChange::Set { url, series, every } = change else {

@@ -34,18 +34,33 @@ pub struct InitArgs {
     /// Use no TLS between hosts; only for a network that you trust
     #[arg(long)]
     plain: bool,
-    /// Allow one or two voters, though the loss of one then stops the cluster, or loses all its versions
-    #[arg(long, env = "RESHARD_FEW_VOTERS", value_parser = clap::builder::BoolishValueParser::new())]
-    few_voters: bool,
+    #[command(flatten)]
+    few_voters: FewVoters,
     #[command(flatten)]
     format: Format,
 }
 
+#[derive(clap::Args)]
+pub struct FewVoters {
+    /// Allow one or two voters, though the loss of one then stops the cluster, or loses all its versions
+    #[arg(long, env = "RESHARD_FEW_VOTERS", value_parser = clap::builder::BoolishValueParser::new())]
+    pub few_voters: bool,
+}
+
+impl FewVoters {
+    /// Refuses to found a cluster with too few voters. The `remedy` says how to have more.
+    pub fn check(&self, voters: usize, remedy: &str) -> Result<()> {
+        risk_of_few_voters(voters).filter(|_| !self.few_voters).map_or(Ok(()), |risk| {
+            Err(Error::invalid(format!(
+                "{risk}; {remedy}, or accept that with --few-voters or RESHARD_FEW_VOTERS=1"
+            )))
+        })
+    }
+}
+
 pub fn init(args: InitArgs) -> Result<()> {
     check_voters(&args.voters)?;
-    if let Some(risk) = risk_of_few_voters(args.voters.len()).filter(|_| !args.few_voters) {
-        return Err(Error::invalid(format!("{risk}; list three or five, or accept that with --few-voters")));
-    }
+    args.few_voters.check(args.voters.len(), "list three or five")?;
     let admin = create_cluster(&args.dir, &args.dir, args.voters, args.plain)?;
     args.format.announce(cluster_json(&args.dir, &admin), || {
         format!(

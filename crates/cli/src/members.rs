@@ -41,7 +41,8 @@ pub struct DrainArgs {
 pub async fn drain(DrainArgs { undo, member: MemberArgs { node, client } }: DrainArgs) -> Result<()> {
     let store = client.connect().await?;
     store.url().access().require(Role::Admin)?;
-    let id = the_one(&node, &find_ids(&store.status(client.timeout()).await?, &node)?)?;
+    let first = store.status(client.timeout()).await?;
+    let id = the_one(&node, &find_ids(&first, &node)?)?;
     let json = json!({ "node": id.to_string(), "draining": !undo });
     if undo {
         store.undrain(id, client.timeout()).await?;
@@ -87,12 +88,11 @@ pub async fn drain(DrainArgs { undo, member: MemberArgs { node, client } }: Drai
         Error::timeout(format!("{left} extents are still on node {id}; it goes on draining, so wait again"))
     })??;
     drop(bar);
-    let status = store.status(client.timeout()).await?;
-    if let Some(unsaved) =
-        crate::inspect::once_saved(&store, &client, status, |_| true, |_| true).await?.1.first()
-    {
-        return Err(Error::timeout(format!("node {id} is empty, but {unsaved}; wait again")));
-    }
+    let (_, saved) = crate::inspect::once_saved(&store, &client, first.unsaved, |_| true, |_| true).await?;
+    saved.map_err(|error| {
+        let advice = if error.kind == ErrorKind::Timeout { "; wait again" } else { "" };
+        Error { message: format!("node {id} is empty, but {}{advice}", error.message), ..error }
+    })?;
     client.format.announce(json, || format!("Node {id} is drained, and can be removed."))
 }
 

@@ -31,6 +31,9 @@ pub struct NodeArgs {
     /// For the nodes of a job that has named no archive
     #[arg(long, hide = true)]
     refuse_archives: bool,
+    /// For the voters of a job that is over
+    #[arg(long, hide = true)]
+    trust_log: bool,
     #[command(flatten)]
     settings: Settings,
 }
@@ -162,7 +165,11 @@ pub fn node(args: NodeArgs, command: &[OsString]) -> Result<()> {
     let given = args.settings;
     let file = args.config.as_deref().map(Settings::read).transpose()?.unwrap_or_default();
     logs::start("info,openraft=off", given.log_json.or(file.log_json).unwrap_or(false));
-    let config = NodeConfig { refuses_archives: args.refuse_archives, ..merge(given, file)? };
+    let config = NodeConfig {
+        refuses_archives: args.refuse_archives,
+        trusts_log: args.trust_log,
+        ..merge(given, file)?
+    };
     let ending = if args.until_input_ends {
         runtime::ignore_warnings();
         reshard_node::run(config, || Ok(end_of_input()))?
@@ -244,6 +251,7 @@ fn merge(given: Settings, file: Settings) -> Result<NodeConfig> {
         store: given.store.or(file.store).unwrap_or(false),
         trust_disk: given.trust_disk.or(file.trust_disk).unwrap_or(false),
         refuses_archives: false,
+        trusts_log: false,
         relay: !given.no_relay.or(file.no_relay).unwrap_or(false),
         delta: !given.no_delta.or(file.no_delta).unwrap_or(false),
         store_memory: bytes(given.store_memory.or(file.store_memory)),

@@ -36,10 +36,14 @@ pub struct RestoreArgs {
     #[arg(long, group = "step", value_name = "ID")]
     join: Option<Restoration>,
     #[command(flatten)]
+    few_voters: init::FewVoters,
+    #[command(flatten)]
     format: Format,
 }
 
-pub fn restore(RestoreArgs { dir, urls, voters, plain, join, format }: RestoreArgs) -> Result<()> {
+pub fn restore(
+    RestoreArgs { dir, urls, voters, plain, join, few_voters, format }: RestoreArgs,
+) -> Result<()> {
     if !dir.is_dir() {
         return Err(Error::invalid(format!("{dir:?} is not a node's folder")));
     }
@@ -55,7 +59,10 @@ pub fn restore(RestoreArgs { dir, urls, voters, plain, join, format }: RestoreAr
         true => {
             (files::read_text(&unfinished)?.parse()?, files::read_url(&init::url_file(&urls, Role::Admin))?)
         }
-        false => begin(&dir, &urls, voters, plain)?,
+        false => {
+            few_voters.check(voters.len(), "list three or five")?;
+            begin(&dir, &urls, voters, plain)?
+        }
     };
     restoration.found(&dir)?;
     fs::rename(&unfinished, urls.join(ID_FILE))

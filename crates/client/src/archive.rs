@@ -92,7 +92,16 @@ impl Store {
                 leased => leased?,
             };
             self.wait_read_back(model, version, FOREVER).await?;
-            self.change(Change::Archive { model: model.to_owned(), version }, FOREVER).await?;
+            if let Err(refusal) =
+                self.change(Change::Archive { model: model.to_owned(), version }, FOREVER).await
+            {
+                // A version that lacks a store for its saving has gone up unsaved.
+                let state =
+                    async || self.info(model, Selector::Number(version), FOREVER).await.ok()?.version.archive;
+                if refusal.kind != ErrorKind::Conflict || state().await != Some(ArchiveState::Archived) {
+                    return Err(refusal);
+                }
+            }
             lease.release().await;
             self.archived(model, version).await.map(|()| version)
         };

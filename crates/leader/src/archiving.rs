@@ -10,7 +10,7 @@ use std::{
 
 use reshard_base::{Error, Hash, NodeId, Result, Scope, timing::NODE_DEAD_AFTER};
 
-use super::{Action, Pending, Step, Ticket, nodes::Nodes, repair::Repair};
+use super::{Action, Pending, Step, Ticket, nodes::Nodes, repair::Repair, saving::Saves};
 use reshard_catalog::{Archive, Command, Model, Version};
 use reshard_wire::{
     ArchiveStatus, Peer, Placed, Time,
@@ -135,11 +135,14 @@ impl Upload {
         }
     }
 
-    fn is_wanted(&self, archive: &Archive) -> bool {
+    fn is_wanted(&self, model: &Model, archive: &Archive) -> bool {
+        let number = &self.manifest.number;
         self.manifest.series == archive.series
             && match self.cargo {
-                Cargo::Version => archive.waiting.contains(&self.manifest.number),
-                Cargo::Removal => archive.removals.contains(&self.manifest.number),
+                Cargo::Version => {
+                    archive.waiting.contains(number) || model.unsaved().any(|it| it.info.number == *number)
+                }
+                Cargo::Removal => archive.removals.contains(number),
                 Cargo::Pins(_) => true,
             }
     }
@@ -358,17 +361,18 @@ pub(super) fn check_change(step: &Step, nodes: &Nodes, repair: &Repair, change: 
     })
 }
 
-/// The upload that a model goes on with. A version that can't be read waits behind those that can.
+/// The upload that a model goes on with. A version that can't be read waits behind those that can, and so do the
+/// [`stranded`](Saves::stranded) ones.
 fn choose(
     step: &Step,
     nodes: &Nodes,
-    name: &str,
-    model: &Model,
+    (name, model): (&str, &Model),
+    stranded: &[u64],
     current: Option<Upload>,
     last: Option<&Upload>,
 ) -> Option<Upload> {
     let archive = model.archive.as_ref().filter(|archive| archive.stopped_at.is_none())?;
-    let mut current = current.filter(|upload| upload.is_wanted(archive));
+    let mut current = current.filter(|upload| upload.is_wanted(model, archive));
     if let Some(upload) = &mut current {
         let Some(index) = upload.stuck_at(step, nodes, model) else { return current };
         let number = upload.manifest.number;
@@ -392,6 +396,7 @@ fn choose(
     archive
         .waiting
         .iter()
+        .chain(stranded)
         .find(is_readable)
         .map(begin)
         .or(pins)
@@ -417,15 +422,16 @@ impl Archiving {
     }
 
     /// Ends the uploads that the catalog has no more use for, begins those that are due, and gives the stores their orders.
-    pub fn advance(&mut self, step: &mut Step, nodes: &Nodes, repair: &Repair) {
+    pub fn advance(&mut self, step: &mut Step, nodes: &Nodes, repair: &Repair, saves: &Saves) {
         let (mut uploads, mut seen) = (std::mem::take(&mut self.uploads), std::mem::take(&mut self.seen));
         for (name, model) in &step.catalog.models {
             let Some(Archive { waiting, .. }) = &model.archive else { continue };
             let seen = seen.remove(name).unwrap_or_default();
             let since = |number: &u64| (*number, seen.get(number).copied().unwrap_or(step.now));
             self.seen.insert(name.clone(), waiting.iter().map(since).collect());
+            let stranded = saves.stranded(step, nodes, name);
             let Some(mut upload) =
-                choose(step, nodes, name, model, uploads.remove(name), self.finished.get(name))
+                choose(step, nodes, (name, model), &stranded, uploads.remove(name), self.finished.get(name))
             else {
                 continue;
             };

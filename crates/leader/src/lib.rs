@@ -636,7 +636,7 @@ impl State {
             }
             (Pending::Archive(model, store), Event::Uploaded(ticket, result)) => {
                 self.archiving.answered(step, (&model, store), ticket, result);
-                self.archiving.advance(step, &self.nodes, &self.repair);
+                self.archiving.advance(step, &self.nodes, &self.repair, &self.saves);
             }
             (Pending::Archived(model), _) => self.archiving.logged(&model),
             (Pending::Commit(publish), _) => {
@@ -745,7 +745,7 @@ impl State {
         let catalog = step.catalog;
         self.repair.tick(step, &self.nodes, |publish| self.saves.urge(catalog, publish));
         self.rollouts.tick(step);
-        self.archiving.advance(step, &self.nodes, &self.repair);
+        self.archiving.advance(step, &self.nodes, &self.repair, &self.saves);
         self.reverts.settle(step, &self.nodes, &self.repair);
         self.verifications.tick(step, (&self.nodes, &self.repair));
         self.drains.settle(step, &self.nodes);

@@ -14,10 +14,11 @@ use std::{
 use reshard_base::{
     NodeId, Result, Scope,
     metered::{Metered, note_scan},
+    timing::STORE_LOST_AFTER,
 };
 use reshard_catalog::{Catalog, Model, Version};
 use reshard_wire::{
-    ExtentId, PublishId, UnsavedStatus,
+    ExtentId, Placed, PublishId, UnsavedStatus,
     limits::SAVED_AT_ONCE_AFTER_A_WAIT,
     message::{CatalogResponse, Receipt, SaveQuery},
 };
@@ -194,6 +195,25 @@ impl Saves {
         }
     }
 
+    /// The model's versions, newest first, that a caller wants archived, and that have long lacked a store for their saving.
+    /// A job never gets that store. So they go up unsaved: an upload checks every byte, as a read-back does.
+    pub fn stranded(&self, step: &Step, nodes: &Nodes, name: &str) -> Vec<u64> {
+        let Some(saver) = self.savers.get(name) else { return Vec::new() };
+        let lacks_a_store = |Placed { holders, .. }: &Placed| {
+            holders.len() < step.catalog.copies(name).count()
+                || holders.iter().any(|id| nodes.is_lost(step, *id))
+        };
+        let is_stranded = |Version { info, extents, .. }: &&Version| {
+            let mut queries = self.waiting.range(queries_about(name));
+            queries.any(|(query, calls)| {
+                query.ignores_racks && query.version == info.number && !calls.is_empty()
+            }) && !step.catalog.has_archived(name, info.number)
+                && saver.dates.due_since(info.publish).is_some_and(|due| step.now > due + STORE_LOST_AFTER)
+                && extents.iter().any(lacks_a_store)
+        };
+        step.catalog.models[name].unsaved().rev().filter(is_stranded).map(|it| it.info.number).collect()
+    }
+
     /// Whether the store is down, or has failed or lagged in reading back.
     pub fn is_an_obstacle(&self, step: &Step, nodes: &Nodes, store: NodeId) -> bool {
         self.savers.values().any(|saver| saver.is_an_obstacle(step, nodes, store))
@@ -245,7 +265,9 @@ impl Saves {
             note_scan(1);
             let test = if query.ignores_racks { Catalog::is_read_back } else { Catalog::is_saved };
             let is_saved = test(step.catalog, &query.model, query.version, query.publish);
-            if is_saved != Ok(false) {
+            if is_saved != Ok(false)
+                || query.ignores_racks && step.catalog.has_archived(&query.model, query.version)
+            {
                 let response = is_saved.map(|_| CatalogResponse::Done);
                 calls.drain(..).for_each(|call| step.reply(call, response.clone()));
             }

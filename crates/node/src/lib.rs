@@ -98,6 +98,8 @@ pub struct NodeConfig {
     pub trust_disk: bool,
     /// Whether it belongs to a job that has named no archive, and so as a leader gives no model one.
     pub refuses_archives: bool,
+    /// See [`VoterConfig::trusts_log`].
+    pub trusts_log: bool,
     /// Whether it shares parcels with other hosts.
     pub relay: bool,
     /// Whether it asks for deltas.
@@ -374,7 +376,9 @@ impl Node {
         let pulse = Arc::<Pulse>::default();
         let voter = match has_voter {
             true => {
-                let started = start_voter(voter_config(&folder, &peer, &session, pulse.clone()), lanes).await;
+                let usual = voter_config(&folder, &peer, &session, pulse.clone());
+                let started =
+                    start_voter(VoterConfig { trusts_log: config.trusts_log, ..usual }, lanes).await;
                 voter_failure::unless_the_disk_refuses(&folder, started)?
             }
             false => None,
@@ -466,6 +470,7 @@ fn voter_config(folder: &Folder, peer: &Peer, session: &Arc<Session>, pulse: Arc
         endpoint: session.endpoint.clone(),
         own_sighting: Arc::new(move || seen.borrow().clone()),
         is_accepted: Arc::new(is_accepted),
+        trusts_log: false,
     }
 }
 

@@ -1,6 +1,9 @@
 //! What the parts of one voter share, and the account that it gives of itself.
 
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::{
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    time::Duration,
+};
 
 use openraft::{LogIdOptionExt, ServerState};
 use reshard_base::{Result, Sighting, Stamp};
@@ -14,6 +17,9 @@ use crate::{
     silence::Silence,
     types::{Metrics, sole_voter},
 };
+
+/// How long a voter that may trust its log first waits for the others, which could prove it old.
+const TRUSTS_LOG_AFTER: Duration = Duration::from_secs(10);
 
 /// This voter, as each of its parts sees it. It knows none of them.
 pub(crate) struct Local {
@@ -85,6 +91,7 @@ impl Local {
             wants_election: self.instance.runs_raft() && self.silence.wants_election(),
             is_barred,
             is_opening,
+            trusts_log: self.peers.trusts_log && vote.is_some() && self.started.elapsed() >= TRUSTS_LOG_AFTER,
         }
     }
 

@@ -134,6 +134,9 @@ pub(crate) struct Status {
     /// It has voted for itself, and has yet to open that term.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_opening: bool,
+    /// It was told to trust its log, and has waited long enough for the other voters.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub trusts_log: bool,
 }
 
 impl Status {
@@ -141,6 +144,7 @@ impl Status {
         match (self.suspect, self.is_copy) {
             (false, _) => Doubt::None,
             (true, false) if self.is_blank => Doubt::Blank,
+            (true, false) if self.trusts_log => Doubt::None,
             (true, false) => Doubt::Suspect,
             (true, true) => Doubt::Copy,
         }

@@ -63,7 +63,7 @@ impl Opening<'_> {
         if written.log_id.leader_id != leader {
             return Ok(None);
         }
-        if self.elections.has_counted_a_suspect() {
+        if self.elections.has_counted_a_suspect() || self.local.peers.trusts_log {
             let mut complaints = Complaints::new();
             loop {
                 let obstacle = match self.ask_stores().await {

@@ -42,6 +42,7 @@ pub(crate) struct Peers {
     pub seeds: Vec<String>,
     pub own_sighting: OwnSighting,
     pub is_accepted: IsAccepted,
+    pub trusts_log: bool,
     /// The tip of this voter's lineage.
     line: Mutex<Line>,
     /// Where other nodes say that the voters are, while this voter is behind.
@@ -72,6 +73,7 @@ impl Peers {
             seeds,
             own_sighting,
             is_accepted: Arc::new(|_| true),
+            trusts_log: false,
             line: Mutex::default(),
             hints: Mutex::default(),
             callers: Mutex::default(),

@@ -85,7 +85,8 @@ fn heard_enough(own: &Status, answers: &Statuses) -> bool {
     let is_doubtful = |voter| may_well_have_forgotten(voter, own, answers);
     let others =
         answers.values().filter(|other| other.has_claim_of(own) && !(is_doubtful(own) && is_doubtful(other)));
-    let witnesses = others.map(|other| (other.id, Doubt::None)).chain([(own.id, Doubt::Suspect)]).collect();
+    let doubt = if own.trusts_log && own.doubt() == Doubt::None { Doubt::None } else { Doubt::Suspect };
+    let witnesses = others.map(|other| (other.id, Doubt::None)).chain([(own.id, doubt)]).collect();
     suffices(newest_membership(own, answers).membership(), &witnesses)
 }
 

@@ -47,6 +47,9 @@ pub struct VoterConfig {
     pub own_sighting: OwnSighting,
     /// Whether a leader has accepted the node around it. Until then, this voter asks for no seat that it doesn't have.
     pub is_accepted: IsAccepted,
+    /// Whether its cluster is being salvaged. If the other voters stay away, it then takes its folder for no snapshot of a
+    /// whole disk, and so needs no voter to spare. A copy or a lost log counts as ever.
+    pub trusts_log: bool,
 }
 
 /// One member of the group.
@@ -135,14 +138,14 @@ impl<M: Machine> Voter<M> {
 
     /// Reads the folder, and gives the function that starts its voter.
     async fn open(
-        VoterConfig { dir, id, address, endpoint, own_sighting, is_accepted }: VoterConfig,
+        VoterConfig { dir, id, address, endpoint, own_sighting, is_accepted, trusts_log }: VoterConfig,
     ) -> Result<impl FnOnce(watch::Sender<Leadership>) -> Result<Self>> {
         let opened = dir.clone();
         let (files, records) =
             tokio::task::spawn_blocking(move || Files::open(&opened)).await.map_err(unavailable)??;
         let seeds = endpoint.url().addresses().to_vec();
         let mut peers = Peers::new(id.0, address, random_u64(), seeds, own_sighting, Arc::new(Tcp(endpoint)));
-        peers.is_accepted = is_accepted;
+        (peers.is_accepted, peers.trusts_log) = (is_accepted, trusts_log);
         let storage = Storage::new(Arc::new(FileDisk::start(files)?), records, id.0);
         Ok(move |leadership| {
             storage

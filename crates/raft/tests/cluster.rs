@@ -95,6 +95,7 @@ impl Cluster {
         let Host { address, dir, id, .. } = &self.hosts[host];
         let endpoint = Endpoint::new(&self.url.issue(Role::Node).unwrap()).unwrap();
         VoterConfig {
+            trusts_log: false,
             dir: dir.clone(),
             id: *id,
             address: address.clone(),

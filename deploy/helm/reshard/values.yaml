@@ -12,6 +12,9 @@ image:
 # Use no TLS between hosts. It counts only at the founding.
 plain: false
 
+# Allow one or two voters, though the loss of one then stops the cluster, or loses all its versions.
+fewVoters: false
+
 # The labels of Kubernetes nodes that give `--site` and `--rack`. A node without the label has no site, or no rack.
 places:
   siteLabel: topology.kubernetes.io/region

@@ -11,7 +11,8 @@ from .rig import PATIENCE, Remote, publish, until
 from .test_full_restores import back_up, restore, unpack
 
 
-def test_a_force_loses_a_commit_that_its_survivor_never_got_and_passes_its_number(make_cluster):
+def test_a_force_loses_a_commit_that_its_survivor_never_got_and_passes_its_number(make_cluster, monkeypatch):
+    monkeypatch.delenv("RESHARD_FEW_VOTERS")
     cluster = make_cluster(["catalog"] * 3 + ["store"] * 2).up()
     survivor, *lost = cluster.of("catalog")
     survivor.stop(signal.SIGTERM)
@@ -25,6 +26,12 @@ def test_a_force_loses_a_commit_that_its_survivor_never_got_and_passes_its_numbe
     with pytest.raises(reshard.NotFound):
         store.get("m", "w", "best", timeout=PATIENCE)
     assert publish(store, "m", 8) > 10**12
+    until(
+        lambda: not cluster.cli("status", "--check", "--few-voters").returncode,
+        "a check that accepts one voter",
+    )
+    ran = cluster.cli("status", "--check")
+    assert ran.returncode == 5 and "one voter" in ran.stderr
 
 
 def test_without_the_only_voters_disk_nothing_is_answered_and_no_file_is_freed(make_cluster):

@@ -61,6 +61,7 @@ def isolated(test):
             paths = [str(ROOT / "python/tests"), *filter(None, os.environ.get("PYTHONPATH", "").split(":"))]
             environment |= {"HOME": folder, "PYTHONPATH": ":".join(map(os.path.abspath, paths))}
             environment |= {"RESHARD_RUNTIME_DIR": "/run/sockets", "RESHARD_THREADS": "2", "GOMAXPROCS": "2"}
+            environment["RESHARD_FEW_VOTERS"] = "1"
             environment["PATH"] = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
             ran = subprocess.run([*unshare, *shell, sys.executable, "-uc", call], cwd=folder, env=environment)
             for log in sorted(Path(folder).glob("*.log")) if ran.returncode else []:

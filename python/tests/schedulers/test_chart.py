@@ -54,6 +54,12 @@ def test_a_wrong_value_is_refused_by_name(setting):
     assert ran.returncode and re.split("[.=]", setting)[1] in ran.stderr
 
 
+def test_fewer_than_three_voters_must_be_asked_for():
+    command = ["helm", "template", "r", CHART, "--set", "voters.replicas=2"]
+    assert "fewVoters" in subprocess.run(command, capture_output=True, text=True).stderr
+    run(*command, "--set", "fewVoters=true")
+
+
 def test_a_stager_spills_within_a_volume_of_its_own():
     flags = dict(it.split("=", 1) for it in node("stager")["command"] + node("stager")["args"] if "=" in it)
     (mount,) = (it for it in node("stager")["volumeMounts"] if it["mountPath"] == flags["--dir"])

@@ -1,6 +1,7 @@
 """A job deletes its folders only if all that it has saved is archived."""
 
 import contextlib
+import json
 import os
 import re
 import secrets
@@ -279,6 +280,81 @@ def test_a_cancelled_command_is_told_though_slurm_passes_it_by_and_the_next_job_
     assert Path("helped").exists(), "a step was killed within its grace"
 
 
+def said(job):
+    log = Path(f"job-{job}.log")
+    return log.read_text() if log.exists() else ""
+
+
+@needs_slurm
+@isolated
+def test_a_job_waits_for_one_that_has_submitted_it_or_still_archives_and_can_be_cancelled_while_it_resumes():
+    slurm = Slurm(8, tracking="pgid")
+    archive_only_the_last(GATEWAY)
+    submit = f"sbatch --parsable -N2 --output=job-%j.log {ROOT}/deploy/slurm/cluster.sbatch"
+    script = f"""{submit} {CLIENT} check 1 >child; {CLIENT} publish 1; touch published
+        until [[ -e end ]]; do sleep 0.1; done"""
+    slurm.submit("cluster.sbatch", script, "-N2")
+    until("the job has published", Path("published").exists)
+    child = Path("child").read_text().strip()
+    until("its successor waits", lambda: "Waiting" in said(child))
+
+    (bucket,) = processes("server")
+    os.kill(bucket, signal.SIGSTOP)
+    Path("end").touch()
+    until("the job archives", lambda: "reshard-finish" in run("squeue", "--steps", "--format=%j"))
+    later = slurm.submit("cluster.sbatch", f"{CLIENT} check 1", "-N2")
+    other = slurm.submit("cluster.sbatch", "touch started", "-whost[6-7]", "-N2", RESHARD_JOB_MODELS="other")
+    until("a job from elsewhere waits too", lambda: "Waiting" in said(later))
+    until("a job of other models doesn't", lambda: slurm.hosts[6].processes("job", "resume"))
+    run("scancel", other)
+    until(
+        "its folders have gone",
+        lambda: not any(list(it.root.glob("var/tmp/reshard-job*")) for it in slurm.hosts[6:]),
+    )
+    os.kill(bucket, signal.SIGCONT)
+    assert [slurm.finish(it)[0] for it in (child, later)] == [0, 0]
+    assert not Path("started").exists() and not slurm.leftovers()
+
+
+def job_nodes(indices, *flags, **options):
+    commands = [["reshard", "job", "node", f"--index={index}", *flags] for index in indices]
+    return [subprocess.Popen(command, process_group=0, **options) for command in commands]
+
+
+@needs("weed")
+@isolated
+def test_kept_folders_are_archived_without_a_lost_voter_whose_store_the_last_version_waits_for():
+    archive_only_the_last("127.0.0.1")
+    hosts = ",".join(f"127.0.0.1:{7400 + index}" for index in range(3))
+    os.environ.update(RESHARD_JOB_HOSTS=hosts, RESHARD_JOB_DIR=os.getcwd(), RESHARD_JOB_STORES="2")
+    os.environ["RESHARD_JOB_SECRET"] = secrets.token_hex()
+    nodes = job_nodes(range(3))
+    os.environ["RESHARD_URL"] = run("reshard", "job", "url").strip()
+    run("reshard", "job", "resume")
+    weights = client.weights_at(0)
+    writer = reshard.connect(node=False).writer(MODEL, [reshard.Shard("w", weights)])
+    while not json.loads(run("reshard", "status", "--json"))["unsaved"][4:]:
+        weights[::50] += 1
+        last = writer.publish().wait(saved=False)
+    for node in nodes:
+        os.killpg(node.pid, signal.SIGKILL)
+    until("the nodes have gone", lambda: ":740" not in run("ss", "--listening", "--tcp", "--numeric"))
+
+    def recipe(command, **options):
+        script = f". reshard-job-*-1/job.env; exec reshard job {command}"
+        return subprocess.Popen(["bash", "-c", script], **options)
+
+    finish = recipe("finish --timeout=200", stderr=subprocess.PIPE, text=True)
+    assert "Waiting" in finish.stderr.readline()
+    for index in 1, 2:
+        recipe(f"node --again --index={index}")
+    assert finish.wait() == 0, finish.stderr.read()
+    assert s3.versions(MODEL)[-1] == last
+    with running() as cluster, reshard.connect(cluster.url) as store:
+        run("reshard", "job", "resume", "--url", cluster.url)
+        assert (store.get(MODEL, "w") == weights).all()
+
+
 @needs_slurm
 @isolated
 def test_a_job_whose_cluster_is_silent_keeps_its_folders():
@@ -325,8 +401,7 @@ def test_the_next_job_removes_a_killed_ones_empty_folders():
     os.environ.update(RESHARD_JOB_HOSTS="127.0.0.1:7400,127.0.0.1:7401", RESHARD_JOB_DIR=os.getcwd())
     for number in signal.SIGKILL, signal.SIGTERM:
         os.environ["RESHARD_JOB_SECRET"] = secrets.token_hex()
-        commands = [["reshard", "job", "node", f"--index={index}"] for index in range(2)]
-        nodes = [subprocess.Popen(command, process_group=0) for command in commands]
+        nodes = job_nodes(range(2))
         run("reshard", "job", "url")
         for node in nodes:
             os.killpg(node.pid, number)

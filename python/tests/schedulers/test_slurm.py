@@ -123,8 +123,9 @@ def test_only_the_jobs_script_ends_its_nodes():
     os.environ.update(
         RESHARD_JOB_ARCHIVE=s3.ARCHIVE, RESHARD_JOB_MODELS=client.MODEL, RESHARD_JOB_ARCHIVE_EVERY="0"
     )
-    script = f"""trap 'kill 0' EXIT; trap 'touch warned' USR2
+    script = f"""trap 'kill 0' EXIT; trap 'touch warned' USR2; sleep infinity & child=$!
         srun -N1 -n1 {CLIENT} publish 1; touch published; until [[ -e go ]]; do sleep 0.1 || true; done
+        kill $child; wait $child || [[ $? == 143 ]]  # The warning was for this script alone.
         until reshard status --check; do sleep 0.2; done; {CLIENT} check 1; {CLIENT} publish 2"""
     job = slurm.submit("cluster.sbatch", script, f"--export={','.join(os.environ)}")
     until("the job has published", Path("published").exists)

@@ -6,7 +6,7 @@ use std::{
 };
 
 use reshard_base::{Error, ErrorKind, NodeId, Result};
-use reshard_client::Store;
+use reshard_client::{Store, Url};
 use reshard_wire::{
     ClusterStatus, ParkedStatus, UnsavedStatus, limits::MAX_CATALOG_BYTES, list_ranks, risk_of_few_voters,
 };
@@ -14,7 +14,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
-use crate::{client::Client, output};
+use crate::{client::Client, init::FewVoters, output};
 
 const POLL: Duration = Duration::from_millis(250);
 
@@ -27,21 +27,33 @@ pub struct StatusArgs {
     #[arg(long, conflicts_with = "check")]
     check_restart: bool,
     #[command(flatten)]
+    few_voters: FewVoters,
+    #[command(flatten)]
     client: Client,
 }
 
 pub async fn status(args: StatusArgs) -> Result<()> {
     let is_checked = args.check || args.check_restart;
-    let failures_in =
-        if args.check { ClusterStatus::problems } else { ClusterStatus::obstacles_to_a_restart };
+    let failures_in = |status: &ClusterStatus, url: &Url| match args.check {
+        true => Vec::from_iter(status.problems().into_iter().chain(unaccepted_risk(
+            status,
+            url,
+            &args.few_voters,
+        ))),
+        false => status.obstacles_to_a_restart(),
+    };
     let asked = async {
         let store = args.client.connect().await?;
-        match is_checked {
-            true => check(&store, &args.client, failures_in, |it| args.check || !it.waits_for_room).await,
-            false => Ok((store.status(args.client.timeout()).await?, None)),
+        if !is_checked {
+            return Ok((store.status(args.client.timeout()).await?, Vec::new(), Ok(())));
         }
+        let matters = |it: &UnsavedStatus| args.check || !it.waits_for_room;
+        let is_sound = |status: &ClusterStatus| failures_in(status, store.url()).is_empty();
+        let (status, saved) = once_saved(&store, &args.client, Vec::new(), matters, is_sound).await?;
+        let failures = failures_in(&status, store.url());
+        Result::<_>::Ok((status, failures, saved))
     };
-    let (status, unsaved) = asked.await.map_err(|error| match error.kind {
+    let (status, failures, saved) = asked.await.map_err(|error| match error.kind {
         // A cluster that doesn't answer isn't healthy, and a script needs only one code for that.
         ErrorKind::Timeout if is_checked => Error::unavailable(error.message),
         _ => error,
@@ -70,66 +82,45 @@ pub async fn status(args: StatusArgs) -> Result<()> {
         parts.extend(any_whole.then(|| whole_table(&status)));
         parts.join("\n")
     })?;
-    let failures = failures_in(&status);
-    if is_checked && !failures.is_empty() {
-        return Err(Error::unavailable(format!("the cluster is {health}: {}", failures.join("; "))));
+    if !failures.is_empty() {
+        let state = if problems.is_empty() { "at risk" } else { health };
+        return Err(Error::unavailable(format!("the cluster is {state}: {}", failures.join("; "))));
     }
-    unsaved.map_or(Ok(()), |why| Err(Error::unavailable(why)))
+    saved.map_err(|error| Error::unavailable(error.message))
 }
 
-/// Gives the last status, and what is wrong with a version that was unsaved at first.
-async fn check(
-    store: &Store,
-    client: &Client,
-    failures_in: fn(&ClusterStatus) -> Vec<String>,
-    matters: impl Fn(&UnsavedStatus) -> bool,
-) -> Result<(ClusterStatus, Option<String>)> {
-    let first = store.status(client.timeout()).await?;
-    let awaited = first.unsaved.clone();
-    tracing::debug!("the check waits for {} versions", awaited.len());
-    let (status, left) =
-        once_saved(store, client, first, matters, |status| failures_in(status).is_empty()).await?;
-    if let Some(version) = left.first() {
-        return Ok((status, Some(version.to_string())));
-    }
-    // A version that is no longer unsaved may be lost.
-    for UnsavedStatus { model, version, .. } in awaited {
-        if status.unsaved.iter().any(|it| it.model == model && it.version == version) {
-            continue;
-        }
-        match store.wait_saved(&model, version, client.timeout()).await {
-            Err(error) if error.kind != ErrorKind::NotFound => return Ok((status, Some(error.message))),
-            _ => {}
-        }
-    }
-    Ok((status, None))
-}
-
-/// Waits for the versions that are unsaved in `status` and that matter, for as long as `goes_on` says. Gives the last status,
-/// and those that are left.
+/// Waits for the versions that are unsaved now and that matter, for as long as `goes_on` says. Gives the last status, and what is
+/// wrong with one of those or of the `earlier` ones: `Timeout` if it is still unsaved, and `Lost` if it never will be saved.
 pub async fn once_saved(
     store: &Store,
     client: &Client,
-    mut status: ClusterStatus,
+    earlier: Vec<UnsavedStatus>,
     matters: impl Fn(&UnsavedStatus) -> bool,
     goes_on: impl Fn(&ClusterStatus) -> bool,
-) -> Result<(ClusterStatus, Vec<UnsavedStatus>)> {
-    let began = Instant::now();
+) -> Result<(ClusterStatus, Result<()>)> {
+    let (began, mut status) = (Instant::now(), store.status(client.timeout()).await?);
     let name = |it: &UnsavedStatus| (it.model.clone(), it.version);
-    let awaited = BTreeSet::from_iter(status.unsaved.iter().map(name));
+    let awaited = BTreeSet::from_iter(status.unsaved.iter().chain(&earlier).map(name));
+    tracing::debug!("the check waits for {} versions", awaited.len());
     for model in BTreeSet::from_iter(status.unsaved.iter().map(|it| &it.model)) {
         store.start_saving(model, client.timeout()).await?;
     }
-    loop {
-        let left = Vec::from_iter(
-            status.unsaved.iter().filter(|it| matters(it) && awaited.contains(&name(it))).cloned(),
-        );
-        if left.is_empty() || !goes_on(&status) || began.elapsed() >= client.bulk_timeout() {
-            return Ok((status, left));
+    while let Some(left) = status.unsaved.iter().find(|it| matters(it) && awaited.contains(&name(it))) {
+        if !goes_on(&status) || began.elapsed() >= client.bulk_timeout() {
+            let error = Error::timeout(left.to_string());
+            return Ok((status, Err(error)));
         }
         sleep(POLL).await;
         status = store.status(client.timeout()).await?;
     }
+    // A version that is no longer unsaved may be lost.
+    for (model, version) in awaited.difference(&status.unsaved.iter().map(name).collect()) {
+        match store.wait_saved(model, *version, client.timeout()).await {
+            Err(error) if error.kind != ErrorKind::NotFound => return Ok((status, Err(error))),
+            _ => {}
+        }
+    }
+    Ok((status, Ok(())))
 }
 
 fn with_id(item: &impl Serialize, id: NodeId) -> Value {
@@ -138,8 +129,18 @@ fn with_id(item: &impl Serialize, id: NodeId) -> Value {
     json
 }
 
+/// A URL lists the voters that its cluster was founded with, and fewer than three only if somebody has accepted that.
+fn unaccepted_risk(status: &ClusterStatus, url: &Url, flag: &FewVoters) -> Option<String> {
+    let risk = risk(status).filter(|_| !flag.few_voters && voting(status) < url.addresses().len())?;
+    Some(format!("{risk}, or accept that with --few-voters"))
+}
+
+fn voting(status: &ClusterStatus) -> usize {
+    status.voters.iter().filter(|voter| voter.voting).count()
+}
+
 fn risk(status: &ClusterStatus) -> Option<String> {
-    let risk = risk_of_few_voters(status.voters.iter().filter(|voter| voter.voting).count())?;
+    let risk = risk_of_few_voters(voting(status))?;
     Some(format!("{risk}; have three or five nodes run with --voter"))
 }
 

@@ -8,7 +8,7 @@ use reshard_archive::{Archive, Entry, Listing, Restore, Resumption};
 use reshard_base::{Context, Error, ErrorKind, Result};
 use reshard_client::{ArchiveOptions, Selector, Store};
 use reshard_wire::ClusterStatus;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::{archive, client::Client, output};
 
@@ -44,6 +44,7 @@ pub struct ResumeArgs {
 
 /// The exit code of a `finish` that has found no archive, and can't rule one out.
 const ARCHIVES_UNKNOWN: u8 = 10;
+const CONNECT_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct FinishArgs {
@@ -63,7 +64,7 @@ pub struct FinishArgs {
 pub async fn resume(
     ResumeArgs { archive, models, archive_every, mut ids, job, newest_only, client }: ResumeArgs,
 ) -> Result<()> {
-    let (store, bucket) = (client.connect().await?, Archive::open(&archive)?);
+    let (store, bucket) = (connect_within(&client, client.timeout()).await?, Archive::open(&archive)?);
     let listings = try_join_all(models.iter().map(|model| bucket.list(Some(model)))).await?;
     ids.retain(|id| !id.is_empty());
     let job = job.as_deref().filter(|job| !job.is_empty());
@@ -197,7 +198,8 @@ pub async fn finish(FinishArgs { archive, mut models, keep_open, client }: Finis
     }
     let (start, timeout) = (Instant::now(), client.bulk_timeout());
     let left = || timeout.saturating_sub(start.elapsed());
-    let store = client.connect().await;
+    let store =
+        if models.is_empty() { client.connect().await } else { connect_within(&client, timeout).await };
     if models.is_empty() {
         match async { finish_if_nothing_lasts(&store.clone()?, keep_open, client.timeout()).await }.await {
             Ok(true) => return Ok(0),
@@ -234,6 +236,24 @@ pub async fn finish(FinishArgs { archive, mut models, keep_open, client }: Finis
     };
     let uploads = join_all(status.archives.iter().map(|it| complete(&it.model))).await;
     settings.into_iter().chain(uploads).collect::<Result<()>>().map(|()| 0)
+}
+
+/// All nodes refuse connections for a moment if they have just been killed, or are being started on kept folders.
+async fn connect_within(client: &Client, timeout: Duration) -> Result<Store> {
+    let (start, mut is_first) = (Instant::now(), true);
+    loop {
+        match client.connect().await {
+            Err(error @ Error { kind: ErrorKind::Unavailable | ErrorKind::Timeout, .. })
+                if start.elapsed() < timeout =>
+            {
+                if std::mem::take(&mut is_first) {
+                    output::complain(format_args!("Waiting for the job's nodes: {error}"));
+                }
+                sleep(CONNECT_AGAIN_AFTER).await
+            }
+            connected => return connected,
+        }
+    }
 }
 
 /// Returns whether no model has an archive. Such a job waits only briefly for a catalog that may never come back.

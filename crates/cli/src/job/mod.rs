@@ -16,7 +16,11 @@ use reshard_client::{ConnectOptions, Store};
 use reshard_net::Url;
 use tokio::time::{Instant, sleep};
 
-use crate::{client::parse_seconds, init::check_addresses, output, runtime};
+use crate::{
+    client::parse_seconds,
+    init::{FewVoters, check_addresses},
+    output, runtime,
+};
 
 const SECRET_VARIABLE: &str = "RESHARD_JOB_SECRET";
 const MIN_SECRET_BYTES: usize = 32;
@@ -34,6 +38,8 @@ pub enum JobCommand {
         /// The longest wait
         #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, default_value = "300")]
         timeout: Duration,
+        #[command(flatten)]
+        few_voters: FewVoters,
     },
     /// Restore each model's newest archived version, if there is one, and archive the model from now on
     Resume(lasting::ResumeArgs),
@@ -81,15 +87,16 @@ impl Job {
 pub fn job(command: JobCommand, program: &[OsString]) -> Result<u8> {
     match command {
         JobCommand::Node(args) => runtime::block_on(node::node(args, program)).map(|()| 0),
-        JobCommand::Url { job, timeout } => runtime::run(print_url(&job, timeout)),
+        JobCommand::Url { job, timeout, few_voters } => runtime::run(print_url(&job, timeout, &few_voters)),
         JobCommand::Resume(args) => runtime::run(lasting::resume(args)),
         JobCommand::Finish(args) => runtime::run_for_code(lasting::finish(args)),
         JobCommand::Adopt(args) => adopt::adopt(args),
     }
 }
 
-async fn print_url(job: &Job, timeout: Duration) -> Result<()> {
+async fn print_url(job: &Job, timeout: Duration, few_voters: &FewVoters) -> Result<()> {
     let (admin, start) = (job.admin()?, Instant::now());
+    few_voters.check(job.voters().len(), "give the job three hosts")?;
     while let Err(obstacle) = check_ready(job, &admin).await {
         if start.elapsed() >= timeout {
             return Err(Error::timeout(format!("the job's cluster did not start: {obstacle}")));

@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use clap::builder::FalseyValueParser;
 use futures::FutureExt;
 use reshard_base::{Context, Error, ErrorKind, NodeId, Result};
 use reshard_net::{Role, Url};
@@ -25,6 +26,7 @@ use crate::{exit_code, output, runtime, up::child_node};
 /// How a node ends whose settings are wrong, or whose port is taken.
 const REFUSALS: [ErrorKind; 2] = [ErrorKind::InvalidArgument, ErrorKind::Conflict];
 const ARCHIVE_VARIABLE: &str = "RESHARD_JOB_ARCHIVE";
+const SALVAGE_VARIABLE: &str = "RESHARD_JOB_SALVAGE";
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -49,6 +51,9 @@ pub struct NodeArgs {
     /// Start on the folder that this job has had on this host, and keep it likewise
     #[arg(long)]
     again: bool,
+    /// With --again: the job is over, so a bare majority of its voters may go on. A folder's job.env sets this
+    #[arg(long, env = SALVAGE_VARIABLE, value_parser = FalseyValueParser::new())]
+    salvage: bool,
 }
 
 pub async fn node(args: NodeArgs, program: &[OsString]) -> Result<()> {
@@ -73,6 +78,8 @@ pub async fn node(args: NodeArgs, program: &[OsString]) -> Result<()> {
     let has_archive = env::var_os(ARCHIVE_VARIABLE).is_some_and(|it| !it.is_empty());
     // At the job's end no voter may be left to tell of an archive, so only one that all knew from the start is safe.
     command.args((!has_archive).then_some("--refuse-archives"));
+    // A shell that has read a job.env may go on to start another job, whose nodes obey their input.
+    command.args((args.salvage && args.again && !args.until_input_ends).then_some("--trust-log"));
     let is_needed = args.keep || args.again || has_archive;
     let is_kept =
         ending.map(|ending| if is_needed { ending != Ending::Delete } else { ending == Ending::Keep });
@@ -92,6 +99,7 @@ pub async fn node(args: NodeArgs, program: &[OsString]) -> Result<()> {
 fn variables(args: &NodeArgs, admin: &Url) -> Result<Vec<(&'static str, String)>> {
     let mut all = vec![
         ("RESHARD_URL", admin.reveal()),
+        (SALVAGE_VARIABLE, "1".into()),
         ("RESHARD_JOB_HOSTS", args.job.hosts.join(",")),
         ("RESHARD_JOB_DIR", path::absolute(&args.dir)?.to_string_lossy().into_owned()),
     ];

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::ports::{self, Reserved, address};
 use crate::{
     files::{self, Draft, PRIVATE, path_error},
-    init::{create_cluster, remove_url_files, url_file},
+    init::{FewVoters, create_cluster, remove_url_files, url_file},
 };
 
 pub const MAX_VOTERS: usize = 3;
@@ -37,7 +37,12 @@ struct Record {
 
 impl Folder {
     /// Opens the cluster in a folder, or creates it.
-    pub fn open(path: Option<PathBuf>, nodes: Option<usize>, first_port: Option<u16>) -> Result<Self> {
+    pub fn open(
+        path: Option<PathBuf>,
+        nodes: Option<usize>,
+        first_port: Option<u16>,
+        few_voters: &FewVoters,
+    ) -> Result<Self> {
         match nodes {
             Some(..2) => return Err(Error::invalid("fewer than 2 nodes can't hold two copies of a version")),
             Some(nodes) if nodes > MAX_NODES => {
@@ -57,7 +62,9 @@ impl Folder {
 
         let (record_path, mut chosen) = (path.join("up.json"), Vec::new());
         if !record_path.exists() {
-            chosen = ports::choose(nodes.unwrap_or(DEFAULT_NODES), first_port)?;
+            let nodes = nodes.unwrap_or(DEFAULT_NODES);
+            few_voters.check(nodes, "ask for three nodes")?;
+            chosen = ports::choose(nodes, first_port)?;
             let ports = Vec::from_iter(chosen.iter().map(|reserved| reserved.port));
             let voters = ports.iter().take(MAX_VOTERS).copied().map(address).collect();
             was_only_begun(&path).then(|| remove_url_files(&path)).transpose()?;

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep};
 pub use self::process::child_node;
 use self::{announcement::Announcement, folder::Folder, process::Node, seats::Seats};
 use crate::{
-    init::url_file,
+    init::{FewVoters, url_file},
     output::{self, Format},
     runtime,
 };
@@ -54,13 +54,15 @@ pub struct UpArgs {
     #[arg(long, env = "RESHARD_HTTP", value_name = "[HOST:]PORT")]
     http: Option<String>,
     #[command(flatten)]
+    few_voters: FewVoters,
+    #[command(flatten)]
     format: Format,
 }
 
 pub fn up(args: UpArgs, program: &[OsString]) -> Result<()> {
     // Each node takes a few descriptors here, for its port and its process.
     reshard_net::raise_file_limit();
-    let folder = Folder::open(args.dir, args.nodes, args.port)?;
+    let folder = Folder::open(args.dir, args.nodes, args.port, &args.few_voters)?;
     runtime::block_on(async {
         let stop = runtime::stop_signal()?;
         let seats = Seats::prepare(&folder)?;

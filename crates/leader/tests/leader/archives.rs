@@ -7,7 +7,8 @@ use reshard_wire::{
     ArchiveStatus, ExtentId, PublishId, PublishOptions, VersionState,
     change::{ArchiveChange, Change},
     message::{
-        ArchiveDescent, ArchiveOrder, ArchiveOrigin, ArchivePart, CatalogRequest, CatalogResponse, Uploaded,
+        ArchiveDescent, ArchiveOrder, ArchiveOrigin, ArchivePart, CatalogRequest, CatalogResponse, SaveQuery,
+        Uploaded,
     },
 };
 
@@ -354,6 +355,37 @@ fn a_model_leaves_its_bucket_only_once_repair_has_no_use_for_that() {
     rig.answer(1, Ok(()));
     rig.pass(1, &[report(1, true)]);
     ask(&mut rig, configure("s3://other", 1, 2)).unwrap();
+}
+
+#[test]
+fn a_version_that_lacks_a_store_for_its_saving_is_archived_for_a_caller_and_stays_unsaved() {
+    let mut rig = Rig::archiving(0, 1);
+    rig.commit_unproven(0, [1, 2]);
+    rig.pass(30, &beats(&[2]));
+    assert!(rig.uploading().is_empty());
+    let query = SaveQuery { ignores_racks: true, ..SaveQuery::new(MODEL, 1, None) };
+    let (pusher, writer) = (
+        rig.send(CatalogRequest::AwaitSaved(query)),
+        rig.send(CatalogRequest::AwaitSaved(SaveQuery::new(MODEL, 1, None))),
+    );
+    rig.pass(1, &beats(&[2]));
+    assert_eq!((rig.uploading(), rig.reply(pusher)), (vec![(2, 1, Some(0))], None));
+    assert_eq!(rig.upload_all().len(), 2);
+    assert_eq!((rig.archive().newest, rig.reply(pusher)), (Some(1), Some(Ok(CatalogResponse::Done))));
+    assert_eq!((rig.reply(writer), rig.status().unsaved.len()), (None, 1));
+}
+
+#[test]
+fn an_archive_that_has_failed_for_a_minute_is_a_problem_but_no_obstacle_to_a_restart() {
+    let mut rig = Rig::archiving(1, 1);
+    rig.save_next(1, Default::default());
+    rig.end_upload(Err(Error::unavailable("the bucket is gone")));
+    let names_it = |problems: Vec<String>| problems.iter().any(|it| it.contains("the bucket is gone"));
+    assert!(!names_it(rig.status().problems()));
+    rig.pass(61, &beats(&[1, 2]));
+    assert!(names_it(rig.status().problems()) && !names_it(rig.status().obstacles_to_a_restart()));
+    rig.upload_all();
+    assert!(!names_it(rig.status().problems()));
 }
 
 #[test]

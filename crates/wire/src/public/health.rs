@@ -1,20 +1,22 @@
 //! Judging a [`ClusterStatus`], for the command, the page and the metrics alike.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use reshard_base::timing::{REPAIR_OVERDUE_AFTER, SAVING_OVERDUE_AFTER};
 
 use crate::{
-    ClusterStatus, DiskTrouble, GroupPhase, HoldStatus, NodeStatus, SourceKey, StagingReport, StagingState,
-    limits::check_catalog_size, placement::share_a_rack,
+    ArchiveStatus, ClusterStatus, DiskTrouble, GroupPhase, HoldStatus, NodeStatus, SourceKey, StagingReport,
+    StagingState, limits::check_catalog_size, placement::share_a_rack,
 };
 
 /// A voter this many entries behind has stopped following, whereas a few are always on their way.
 const MAX_LAG_ENTRIES: u64 = 100;
+/// An archive that fails is a problem once a version has waited this long for it.
+const ARCHIVE_OVERDUE_AFTER: Duration = Duration::from_secs(60);
 /// The most versions that are named as problems.
 const MAX_NAMED_VERSIONS: usize = 16;
 
-/// What so many voters can't outlast, if they are fewer than three. It fails no check, since an operator has chosen it.
+/// What so many voters can't outlast, if they are fewer than three. It is no problem of health, since an operator may have chosen it.
 pub fn risk_of_few_voters(count: usize) -> Option<&'static str> {
     match count {
         1 => {
@@ -40,7 +42,7 @@ impl ClusterStatus {
     pub fn problems(&self) -> Vec<String> {
         let misplaced = [self.overdue_repairs(), self.crowded_copies(), self.crowded_voters()];
         let misplaced = misplaced.into_iter().flatten().collect();
-        [self.obstacles_to_a_restart(), misplaced, self.lacks_of_room()].concat()
+        [self.obstacles_to_a_restart(), misplaced, self.lacks_of_room(), self.failing_archives()].concat()
     }
 
     /// The problems that another node's restart could make worse.
@@ -116,6 +118,19 @@ impl ClusterStatus {
             ));
         }
         problems
+    }
+
+    /// A backlog ends in skipped versions or in full stores. The archives of a restored backup don't count: it may be a trial.
+    fn failing_archives(&self) -> Vec<String> {
+        let is_overdue = |it: &&ArchiveStatus| {
+            u128::from(it.waited_ms) > ARCHIVE_OVERDUE_AFTER.as_millis()
+                && (!it.is_stopped || it.forced_at.is_some())
+        };
+        let problem = |ArchiveStatus { model, waited_ms, trouble, .. }: &ArchiveStatus| {
+            let (seconds, why) = (waited_ms / 1000, trouble.as_ref()?);
+            Some(format!("versions of model {model:?} have waited {seconds} s for its archive: {why}"))
+        };
+        self.archives.iter().filter(is_overdue).filter_map(problem).take(MAX_NAMED_VERSIONS).collect()
     }
 
     fn overdue_saves(&self, wait_for_room: bool) -> impl Iterator<Item = String> {

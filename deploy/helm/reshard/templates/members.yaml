@@ -2,6 +2,11 @@
 Voters don't store, and stores don't vote. Kubernetes updates the two sets at the same time, and that must never take away
 two voters or both copies of an extent.
 */}}
+{{- if and .Release.IsInstall (lt (int .Values.voters.replicas) 3) (not .Values.fewVoters) }}
+{{- if not (lookup "v1" "Secret" .Release.Namespace (print .Release.Name "-admin")) }}
+{{- fail "the loss of one of so few voters stops the cluster or loses it; raise voters.replicas to 3 or 5, or set fewVoters" }}
+{{- end }}
+{{- end }}
 {{- range $role := list "voter" "store" }}
 {{- $it := dict "top" $ "role" $role "values" (get $.Values (print $role "s")) }}
 ---

@@ -10,13 +10,23 @@ use reshard_client::{ErrorKind::*, Selector};
 use rustix::process::Signal;
 use serde_json::Value;
 
+/// Runs a command for somebody who hasn't accepted few voters.
+fn unaccepted(home: &Home, args: &[&str]) -> Ran {
+    Ran::of(home.command(args).env_remove("RESHARD_FEW_VOTERS").env("RESHARD_JOB_SECRET", "s".repeat(32)))
+}
+
 #[test]
 fn nodes_take_flags_then_the_environment_then_a_file() {
     let home = Home::new();
     let [a, b, c] = free_addresses();
     for (voters, risk) in [(a.clone(), "loses every version"), (format!("{a},b:1"), "stops the cluster")] {
-        home.run(&["init", "--dir", "a", "--voters", &voters])
-            .fails(InvalidArgument, &[risk, "--few-voters"]);
+        for command in [&["init", "--dir", "a"][..], &["restore", "--dir", ".", "--urls", "new"]] {
+            unaccepted(&home, &[command, &["--voters", &voters]].concat())
+                .fails(InvalidArgument, &[risk, "--few-voters"]);
+        }
+    }
+    for command in [&["up", "--nodes", "2"][..], &["job", "url", "--hosts", "127.0.0.1:1,127.0.0.1:2"]] {
+        unaccepted(&home, command).fails(InvalidArgument, &["two voters", "--few-voters"]);
     }
     let created = home.run(&["init", "--few-voters", "--dir", "a", "--voters", &a, "--json"]).json();
     for role in ["admin", "node", "stager", "writer", "reader"] {

@@ -58,7 +58,9 @@ impl Home {
         let mut command = Command::new(program);
         command.args(args).current_dir(self.0.path()).stdin(Stdio::null()).env_clear();
         command.env("HOME", self.0.path()).env("RESHARD_RUNTIME_DIR", self.0.path());
-        command.envs(["PATH", "RESHARD_LOG"].iter().filter_map(|name| Some((name, std::env::var_os(name)?))));
+        command
+            .env("RESHARD_FEW_VOTERS", "1")
+            .envs(["PATH", "RESHARD_LOG"].iter().filter_map(|name| Some((name, std::env::var_os(name)?))));
         command.env("AWS_EC2_METADATA_DISABLED", "true").envs(reshard_kit::S3Server::variables());
         command
     }

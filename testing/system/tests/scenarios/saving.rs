@@ -86,20 +86,36 @@ async fn readers_have_a_version_before_it_is_saved_and_saving_needs_neither_its_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_check_fails_if_a_version_is_lost_while_it_waits() {
+    let (rig, rank) = started().await;
+    assert_eq!(exit_code_after_a_loss(&rig, rank, &["status", "--check"]).await, Some(5));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drain_fails_if_a_version_is_lost_while_it_waits() {
+    let spec = ClusterSpec { braked_hosts: vec![1], ..spec(&[VOTER, STORE, STORE, STORE], &[]) };
+    let rig = Rig::on(Cluster::launch(spec, WAIT).await.unwrap(), 4).await;
+    let empty = rig.status().await.nodes.into_iter().find(|it| it.address == rig.address(3)).unwrap().id;
+    rig.store.drain_spare(empty, WAIT).await.unwrap();
+    let mut rank = Rank::open(&rig.store, &model(1), 0, 1).await;
+    rank.publish(&model(1), None).await.wait(WAIT).await.unwrap();
+    assert_eq!(exit_code_after_a_loss(&rig, rank, &["drain", rig.address(3)]).await, Some(9));
+}
+
+/// Loses version 2 while a command waits for its saving.
+async fn exit_code_after_a_loss(rig: &Rig, mut rank: Rank, args: &[&str]) -> Option<i32> {
     use std::io::{BufRead, BufReader};
 
-    let (rig, mut rank) = started().await;
     rig.pace_disk(1, DiskPace::ReadsHang).unwrap();
     assert_eq!(rank.publish(&model(2), None).await.wait_committed(WAIT).await, Ok(2));
     let home = Home::new();
-    let mut command = home.command(&["status", "--check"]);
+    let mut command = home.command(args);
     command.env("RESHARD_URL", rig.url().unwrap().reveal()).env("RESHARD_LOG", "debug");
     let mut check = command.stderr(std::process::Stdio::piped()).spawn().unwrap();
     let mut log = BufReader::new(check.stderr.take().unwrap()).lines();
     assert!(log.any(|line| line.unwrap().contains("the check waits for 1 versions")));
     rig.store.remove(MODEL, Some(2), WAIT).await.unwrap();
     log.for_each(drop);
-    assert_eq!(check.wait().unwrap().code(), Some(5));
+    check.wait().unwrap().code()
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -42,7 +42,7 @@ impl Run<'_> {
 
     fn await_members(&mut self) -> Step {
         self.require(Event::Stall, "after a change of members", |run| run.check_members())?;
-        self.operate(&["status", "--check"])
+        self.operate(&["status", "--check", "--few-voters"])
     }
 
     /// Adds voters until there are `count`.
