@@ -57,10 +57,10 @@ In these cases a rank keeps buffers for everything, and runs the engine's own re
 | Case | For how long |
 |---|---|
 | The engine has slept, or has run `reload_weights` or `reset_weights`, or a write has failed. | It learns a new map once two updates have none of these between them. An engine that sleeps in every step never does. |
-| The engine has replaced the memory of a weight on this rank, or other code has called the model's `load_weights`. | For that update and the next, in which the rank learns again. SGLang doesn't after replacing memory. |
-| An attribute that the model can reach has changed, as when a forward pass has made a cache. | If the engine's reload resets that attribute, until the engine restarts. Otherwise the rank learns again, and the new map ignores it. |
-| The loader works on another thread or outside torch, or exchanges weights between ranks, as `--quantization fp8` does under tensor parallelism. The log says why. | For all versions with these tensors. |
-| A value that the loader reads into Python has changed, such as the scale of a KV cache. NVFP4's global scales may change freely. | The rank learns again in the next update. Each new map that serves no update doubles that wait. |
+| The engine has replaced the memory of a weight on this rank, or other code has called the model's `load_weights`. | Until a restart after the first, and for two updates after the second. |
+| An attribute that the model can reach has changed, and not by [gaining a tensor](caches-of-weights.md). | If the engine's reload resets that attribute, until the engine restarts. Otherwise the rank learns again, and the new map ignores it. |
+| The loader works on another thread or outside torch, or exchanges weights between ranks, as `--quantization fp8` does under tensor parallelism. The log says why. | Until a restart. |
+| A value that the loader reads into Python has changed, such as the scale of a KV cache. NVFP4's global scales may change freely. | Until a restart. |
 | EPLB, elastic expert parallelism or offloading moves weights as the engine serves, or tensors are streamed. | Always. |
 
 ## Figures

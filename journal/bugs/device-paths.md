@@ -11,6 +11,6 @@
 | Small tensors between large ones each opened a block of pinned memory, for up to 2.7 times the shards' size. | Fixed. Blocks are whole powers of two, and are filled largest first. |
 | `merge_lora` gathered offloaded shards on the host, for which NCCL has no collectives. | Fixed by gathering on the mesh's device. The tests have one rank, so they don't reach the collective. |
 | Votes over NCCL could deadlock with serving, or leave kernels spinning. | Gone with [private votes](../private-votes.md). |
-| A `stage` that pins memory breaks a graph's capture on another thread. | Left, and documented. It raises, and nothing is wrong in silence. |
+| A `stage` that pins memory breaks a graph's capture on another thread. | The thread pins in CUDA's relaxed mode, which lets it do so. That has run only against a stand-in for the driver, in `test_uploads.py`. |
 | While a call has borrowed a pinned storage, torch's host allocator may miss a copy that another thread queues from it. | Not changed, and not shown without a GPU. That thread must also free the tensor before its copy runs. |
 | Captured graphs miss a fetch; CUDA as the default device; asynchronous saves miss queued work. | We found no fault by reading. |

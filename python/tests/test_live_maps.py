@@ -1,5 +1,7 @@
 """A map that is learned from a loader must write what that loader would, or not be trusted."""
 
+import dataclasses
+import functools
 import gc
 import logging
 import random
@@ -17,6 +19,8 @@ from reshard._engines.live.code import KNOWN
 from reshard._engines.live.reachable import reachable
 
 BF16 = torch.bfloat16
+#: Those of the engine that has learned last, which a rank would keep.
+CACHES = []
 both_ways = pytest.mark.parametrize("in_place", [True, False], ids=["in place", "from buffers"])
 
 
@@ -40,7 +44,7 @@ class Engine(torch.nn.Module):
         self.loader(self, lambda name: version[name].clone())
         return self
 
-    def learn(self, in_place):
+    def learn(self, in_place, caches=None, ahead=False):
         first, dtype = self.version(0), {BF16: "bf16", torch.float32: "f32"}[self.dtype]
         tensors = {
             name: SimpleNamespace(name=name, shape=it, dtype=dtype, alias_of=None)
@@ -48,18 +52,21 @@ class Engine(torch.nn.Module):
         }
         with (code := live.LoadCode()).noted():
             self.load(first)
+        CACHES[:] = [caches or live.Caches(self)]
         made = live.learn(
             self,
             SimpleNamespace(tensors=tensors),
             [Shard(name, it.clone(), [0] * it.ndim) for name, it in first.items()],
             lambda tensor: self.loader(self, tensor),
             code,
+            CACHES[-1],
             lambda: self.load(first),
             logging.getLogger("reshard"),
             of_all_ranks=lambda it: [it],
             in_place=in_place,
+            ahead=SimpleNamespace(info=SimpleNamespace(tensors=tensors)) if ahead else None,
         )
-        assert self.holds(first)
+        assert ahead or self.holds(first)
         return made
 
     def holds(self, version):
@@ -290,6 +297,51 @@ def test_a_loader_that_cannot_be_followed_gets_no_map(loader, reason, in_place, 
     assert reason in caplog.text
 
 
+@dataclasses.dataclass(slots=True)
+class Slotted:
+    weight: torch.Tensor | None = None
+
+
+@pytest.mark.parametrize("holder", [Slotted, torch.nn.Module, SimpleNamespace])
+def test_the_check_reaches_slots_and_unregistered_modules(holder, caplog):
+    def loader(it, tensor):
+        on_a_thread(it, tensor)
+        it.wide = [holder()]
+        it.wide[0].weight = vars(it).pop("twice")
+
+    (engine := Engine(loader, a=(4, 4))).learn(True)
+    assert "other values in 'wide.0.weight'" in caplog.text and torch.equal(
+        engine.wide[0].weight, engine.w * 2
+    )
+
+
+@pytest.mark.parametrize(
+    "step",
+    [
+        torch.Tensor.abs_,
+        lambda it: it.masked_fill_(it == 0, 1),
+        lambda it: it.clamp_(max=8),
+        lambda it: it.masked_fill_(it.abs() < 0.001, 0),
+        lambda it: None,
+    ],
+    ids=["signs", "zeros", "large values", "small values", "none"],
+)
+def test_a_map_that_is_learned_without_weights_misses_no_step_that_depends_on_values(step, request):
+    def loader(it, tensor):
+        it.w = tensor("a").clone()
+        (thread := threading.Thread(target=step, args=[it.w])).start()
+        thread.join()
+
+    made = (engine := Engine(loader, a=(32, 32))).learn(True, ahead=True)
+    assert (made is not None) == ("none" in request.node.name) and live.may_learn(engine)
+
+
+def test_an_operator_can_turn_maps_off(monkeypatch):
+    assert live.may_learn(engine := Engine(fused))
+    monkeypatch.setenv("RESHARD_MAPS", "0")
+    assert not live.may_learn(engine)
+
+
 def _closure():
     cache = None
 
@@ -345,6 +397,97 @@ def test_a_cache_that_is_made_later_ends_the_map_for_good_if_the_loader_drops_it
         assert made.why_void() is None
 
 
+def places(engine):
+    return [(it.path, id(it.tensor)) for it in reachable(engine)]
+
+
+def _counted(it):
+    it.own.table, it.own.count, it.is_made = it.w * 2, 1, True
+
+
+#: What a model starts with, and how its forward pass keeps a cache.
+TENSORS = {name: it[:2] for name, it in CACHING.items() if name not in ("a number", "a flag", "a set")}
+TENSORS |= {
+    "slots": (Slotted(), lambda it: setattr(it.own, "weight", it.w * 2)),
+    "an unregistered module": ([torch.nn.Module()], lambda it: setattr(it.own[0], "weight", it.w * 2)),
+    "a buffer": (None, lambda it: it.register_buffer("new", it.w * 2, persistent=False)),
+    "a new object": (None, lambda it: setattr(it, "own", Slotted(it.w * 2))),
+    "a larger one": (torch.zeros(1), lambda it: setattr(it, "own", it.w * 2)),
+    "with a count": (SimpleNamespace(table=None, count=0), _counted),
+}
+
+
+@pytest.mark.parametrize("kind", TENSORS)
+def test_a_tensor_that_is_made_between_loads_is_dropped_and_the_map_stays(kind):
+    (engine := Engine(fused, a=(32, 32), b=(32, 32))).own, forward = TENSORS[kind]
+    if callable(engine.own):
+        engine.own(None)
+    elif isinstance(engine.own, dict | list) and kind in CACHING:
+        engine.own.clear()
+    made, before = engine.learn(True, caches := live.Caches(engine)), places(engine)
+    for _ in range(2):
+        forward(engine)
+        assert made.why_void() is not None
+        caches.drop()
+        assert made.why_void() is None and places(engine) == before
+
+
+def test_what_the_engine_or_its_user_has_set_is_no_cache():
+    engine, pool = Engine(fused, a=(32, 32), b=(32, 32)), SimpleNamespace(room=None)
+    engine.layer, engine.seen = torch.nn.Linear(2, 2), []
+    engine.pool = engine.layer.pool = pool
+    engine.layer.register_forward_hook(functools.partial(list.append, taken := []))
+    caches = live.Caches(engine)
+    pool.room, engine.layer.bias, engine.places = (
+        torch.ones(1),
+        torch.nn.Parameter(torch.ones(2)),
+        torch.arange(2),
+    )
+    engine.kv_cache = (torch.ones(4),)
+    engine.rows, engine.turned = engine.kv_cache[0][2:], engine.layer.weight.data.t()
+    taken.append(torch.ones(1))
+    before = places(engine)
+    caches.drop()
+    assert places(engine) == before and len(engine.rows) == 2
+
+
+def test_nothing_keeps_a_kv_cache_alive():
+    (engine := Engine(fused, a=(32, 32), b=(32, 32))).kv_cache = torch.ones(4)
+    made, old = engine.learn(True), weakref.ref(engine.kv_cache)
+    engine.kv_cache = torch.ones(8)
+    assert old() is None and made.why_void() is None
+
+
+OWN_MODEL = """
+import functools, torch
+
+TABLE, ONE = {}, None
+
+@functools.cache
+def doubled(weight):
+    return weight * 2
+
+class Model(torch.nn.Linear):
+    own = None
+
+    def forward(self):
+        global ONE
+        ONE = self.weight * 2 if ONE is None else ONE
+        Model.own = self.weight * 2 if Model.own is None else Model.own
+        return ONE, Model.own, TABLE.setdefault(0, self.weight * 2), doubled(self.weight)
+"""
+
+
+def test_a_plugins_caches_in_its_file_and_its_class_are_dropped(monkeypatch):
+    monkeypatch.setitem(sys.modules, "plugin", plugin := ModuleType("plugin"))
+    exec(OWN_MODEL, vars(plugin))
+    caches = live.Caches(model := plugin.Model(2, 2))
+    for _ in range(3):
+        assert [torch.equal(it, model.weight * 2) for it in model()] == [True] * 4
+        caches.drop()
+        model.weight.data += 1
+
+
 def test_a_loader_that_counts_its_loads_gets_no_map(caplog):
     def loader(it, tensor):
         fused(it, tensor)
@@ -391,7 +534,7 @@ def test_a_cache_under_a_weight_that_each_load_replaces_ends_the_map(table, capl
     assert made.why_void() is None
     cache[engine.w] = engine.w * 2
     assert "refer to 'w'" in made.why_void()
-    assert engine.learn(True) is None and "whatever refers to w" in caplog.text
+    assert engine.learn(True) is None and "refer to 'w'" in caplog.text
 
 
 OUTSIDE = {}
@@ -499,3 +642,22 @@ def test_a_model_with_a_tensor_that_cannot_be_summed_gets_no_map(caplog):
     engine = Engine(fused, a=(32, 32), b=(32, 32))
     engine.packed = torch.Tensor._make_wrapper_subclass(Packed, [4])
     assert engine.learn(True) is None and "it has no" in caplog.text
+
+
+def swapped(it, tensor):
+    it.w = tensor("a").clone()
+    it.w.copy_(it.w.view(4, 2, 4, 32).flip(1).view(32, 32))
+
+
+@both_ways
+def test_halves_that_a_load_swaps_need_no_replay(in_place):
+    made = (engine := Engine(swapped, a=(32, 32))).learn(in_place)
+    assert not made._replays
+    follows(engine, made)
+
+
+def test_a_shuffle_reads_each_host_buffer_in_order():
+    """torch would gather a strided source on one core of the host."""
+    made = (engine := Engine(in_pairs, gate=(256, 256), up=(256, 256))).learn(False)
+    assert [read.is_contiguous() for _, read in made._uploads.plain] == [True] * 2
+    follows(engine, made)

@@ -9,6 +9,8 @@ import torch
 from reshard._torch.device.mirrors import Mirrors
 from reshard._torch.streams.slices import Bounds
 
+from . import progress
+
 #: Smaller buffers share one block, since the allocator could give little of them back once a map is in use.
 SHARING_BYTES = 1 << 20
 
@@ -25,4 +27,4 @@ def buffers_for(boxes: Iterable[tuple[Bounds, torch.dtype]], device: torch.devic
             else torch.empty_like(it, device="cpu")
             for it, room in zip(forms, rooms, strict=True)
         ]
-    return Mirrors(forms).buffers
+    return Mirrors(forms, progress.note).buffers

@@ -18,11 +18,25 @@ def register() -> None:
     from sglang.srt.managers.io_struct import hook_custom_types
     from sglang.srt.plugins.hook_registry import HookRegistry, HookType
 
-    from . import _calls, _labels, _openai, _pauses, _running, _scheduler, _serving, _starting, _transposed
+    from . import (
+        _calls,
+        _constants,
+        _labels,
+        _openai,
+        _pauses,
+        _running,
+        _scheduler,
+        _serving,
+        _starting,
+        _transposed,
+        _warm_up,
+    )
 
     _starting.extend_command()
     hook_custom_types(_calls.ReshardCall, _calls.ReshardReports)
     HookRegistry.register(_transposed.PROCESSING, _transposed.keep, HookType.AROUND)
+    HookRegistry.register(_constants.DUMMY_START, _constants.save, HookType.BEFORE)
+    HookRegistry.register(_warm_up.CAPTURING, _warm_up.watched, HookType.AROUND)
     hook: Callable[..., object]
     for method, hook, kind in (
         ("scheduler.Scheduler.init_request_dispatcher", _scheduler.attach, HookType.AFTER),

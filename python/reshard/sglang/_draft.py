@@ -27,6 +27,12 @@ def drafts_of(scheduler: Any) -> list[Draft]:
     return [Draft(it, borrowed, worker) for it in own]
 
 
+def models_of(scheduler: Any) -> torch.nn.ModuleList:
+    """The target and all drafts."""
+    runners = [it for _, it in worker.weight_update_runners()] if (worker := scheduler.draft_worker) else []
+    return torch.nn.ModuleList(it.model for it in (scheduler.tp_worker.model_runner, *runners))
+
+
 @torch.no_grad()
 def follow_the_head(scheduler: Any) -> None:
     """With `--speculative-token-map`, any draft has a copy of some rows of the target's head."""

@@ -6,23 +6,27 @@ So a version must fill as much of each parameter as the engine's checkpoint does
 
 from __future__ import annotations
 
+import functools
 import logging
+import os
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from typing import Any
 
 import torch
 from sglang.srt.runtime_context import get_exec
 
 import reshard
+from reshard._engines import starting
+from reshard._engines.expected import forms_by_config
 from reshard._engines.forms import Form, check_form, forms_in, forms_of, quantisation_of
-from reshard._engines.live import Backoff
 from reshard._engines.settings import Settings
 from reshard._torch.peft.adapter_files import config_size
 from reshard._torch.quantising.served import check_format, check_loaded
 from reshard._torch.tensors.dtypes import dtype_of
 from reshard._torch.tensors.frozen import declared, is_within
 
+from . import _constants
 from ._rehearsal import Loader, Rehearsed, load, rehearse
 
 logger = logging.getLogger("reshard")
@@ -42,8 +46,7 @@ class Served:
         settings: What a version's config must agree with.
         is_void: Whether the model holds no weights, so that a version may leave out none as frozen.
         is_random: Whether it still has those of a dummy start.
-        may_learn: Whether a map could follow its loads.
-        backoff: When it next learns one.
+        is_mappable: Whether a map could follow its loads.
     """
 
     def __init__(self, runner: Any) -> None:
@@ -51,12 +54,18 @@ class Served:
         self.known = forms_in(config.model_path, config.revision)
         self.settings = Settings(config.hf_config, config.model_path, config.revision)
         self.is_void = self.is_random = runner.load_config.load_format == "dummy"
-        self.may_learn, self.backoff = not _moves_weights(), Backoff()
+        self.is_mappable = not _moves_weights()
 
     def obstacle(self) -> str | None:
         """Why this engine can take no version at all."""
         if get_exec().moe.enable_eplb:
             return "with --enable-eplb a rank's experts change as it serves, so it can't stage them"
+        for path, layer in self.runner.model.named_modules():
+            if _is_packed_for_marlin(layer):
+                return (
+                    f"SGLang has packed {path!r} for Marlin, as it does on GPUs without FP8, and can't load "
+                    "it again; publish and serve plain weights there, or use vLLM"
+                )
         reason: str | None = self.runner.weight_updater.load_rejection("reshard follow")
         return reason
 
@@ -91,11 +100,11 @@ class Served:
 
     def check_filled(self, version: int, found: Rehearsed, usual: Rehearsed, frozen: Collection[str]) -> None:
         """Compare a version's rehearsal with that of the `known` tensors."""
-        state = self.runner.model.state_dict()
+        state, lacking = self.runner.model.state_dict(), functools.cache(lambda: self._lacking(found))
         for name, (filled, size) in found.filled.items():
             needed = usual.filled[name][0] if self.known else 0
             is_frozen = frozen and (self.known or is_within(name, frozen))
-            if not needed and not is_frozen and self._needs_values(name, state.get(name)):
+            if not needed and not is_frozen and self._needs_values(name, state.get(name), lacking):
                 needed = self._unpadded(name, size)
             if filled < needed:
                 advice = "" if self.known else "; if SGLang pads or derives it, start from a checkpoint"
@@ -109,6 +118,17 @@ class Served:
         is_draft = any(f".layers.{first + it}." in name for it in range(count or 0))
         return name in self.known or is_draft or bool(OPTIONAL.search(name))
 
+    def may_ignore(self, name: str) -> bool:
+        """Whether an engine without a checkpoint takes a tensor for this model's, though no rank reads it.
+
+        A server that starts from the store has its config from the version, and a cold start would skip it.
+        """
+        return not self.known and (starting.STARTS_EMPTY in os.environ or name in self._by_config)
+
+    @functools.cached_property
+    def _by_config(self) -> dict[str, Form]:
+        return forms_by_config(self.runner.model_config, logger)
+
     def _check_forms(self, info: reshard.Info) -> None:
         if config_size(info) is not None:
             raise reshard.InvalidArgument(
@@ -120,17 +140,51 @@ class Served:
         for name in sorted(forms.keys() & self.known.keys()):
             check_form(name, self.known[name], forms[name], info.version)
 
-    def _needs_values(self, name: str, tensor: torch.Tensor | None) -> bool:
+    def _needs_values(self, name: str, tensor: torch.Tensor | None, lacking: Callable[[], set[str]]) -> bool:
         """Whatever a checkpoint has. A dummy start makes every floating-point tensor random."""
         if tensor is None or (name.endswith(CACHE_SCALES) and bool((tensor == 1).all())):
             return False
-        is_matrix = tensor.ndim > 1 and name.endswith("weight")
-        return is_matrix or ((self.is_random or not self.known) and tensor.is_floating_point())
+        if tensor.ndim > 1 and name.endswith("weight"):
+            return True
+        if not tensor.is_floating_point() or (self.known and not self.is_random):
+            return False
+        if self.is_random and not _constants.is_saved(self.runner.model, name):
+            return True
+        return not self.known and name in lacking()
+
+    def _lacking(self, found: Rehearsed) -> set[str]:
+        """The tensors that a version would also fill if it had all that transformers saves of this model.
+
+        Any other is SGLang's own. transformers tells nothing of scales, or of a model that it doesn't have.
+        """
+        parameters = dict(self.runner.model.named_parameters(remove_duplicate=False))
+        if not (forms := self._by_config):
+            return set(parameters)
+        # Those are needed anyway, and a quantised version has other names for them.
+        matrices = {name for name, it in forms.items() if len(it.shape) > 1 and name.endswith("weight")}
+        missing = {name: it for name, it in forms.items() if name not in found.reads and name not in matrices}
+        try:
+            filled = self.rehearse_tensors(missing, "its config's tensors").filled if missing else {}
+        except reshard.InvalidArgument:
+            return set(parameters)
+        scales = {name for name in parameters if "_scale" in name}
+        return scales | {name for name, (count, _) in filled.items() if count}
 
     def _unpadded(self, name: str, size: int) -> int:
         """The bytes of a tensor, less the rows that pad a vocabulary."""
         rows = getattr(self.runner.model.get_submodule(name.rpartition(".")[0]), "shard_indices", None)
         return size if rows is None else int(size * rows.num_org_elements // rows.num_elements_padded)
+
+
+def _is_packed_for_marlin(layer: torch.nn.Module) -> bool:
+    own = getattr(layer, "scheme", None) or getattr(layer, "quant_method", None)
+    weight = getattr(layer, "weight", None)
+    is_marlin = getattr(own, "use_marlin", False) or "W8A16Fp8" in type(own).__name__
+    return (
+        bool(is_marlin)
+        and getattr(weight, "dtype", None) == torch.int32
+        and not hasattr(weight, "weight_loader")
+    )
 
 
 def _moves_weights() -> bool:

@@ -22,6 +22,7 @@ from reshard._torch.streams.slices import Reads, Unforeseen, sliced
 from reshard._torch.tensors.dtypes import dtype_of
 from reshard._torch.tensors.frozen import declared
 
+from . import _warm_up
 from ._fit import Served, logger
 from ._rehearsal import load, updating
 
@@ -34,17 +35,19 @@ class Load:
             rank does, the tensor is too large or unknown, and the version is of another model.
         shards: What a reader must fill.
         map: What stands in for the loaders, once it is learnt.
-        may_learn: False once that has failed.
     """
 
-    def __init__(self, served: Served, drafts: Sequence[Draft], info: reshard.Info) -> None:
+    def __init__(
+        self, served: Served, drafts: Sequence[Draft], caches: live.Caches, info: reshard.Info
+    ) -> None:
+        self._caches = caches
         runner, self._served, self._layout = served.runner, served, info.layout
         self._tensors, self._forms = dict(info.tensors), forms_of(info)
         self._kind = tensors_of(info), declared(info)
         self._reads, filled = served.rehearse(info)
         self._drafts = DraftLoad(drafts, info, logger)
         self._head = TiedHead.of(runner.model, runner.model_config, info, get_parallel().tp_group)
-        self._is_foreseen = self.may_learn = True
+        self._is_foreseen = True
         self.map: live.Map | None = None
         self._code = live.LoadCode()
         self.shards: list[reshard.Shard] = []
@@ -56,6 +59,7 @@ class Load:
         used = buffers.unfamiliar(runner.model, info, served.known) | {self._head and self._head.name}
         used |= {name for name, it in self._reads.items() if _reaches_end(it) or served.may_skip(name)}
         used |= self._drafts.names
+        used |= {name for name, it in self._reads.items() if _is_unread(it) and served.may_ignore(name)}
         stored = {self._stored(name) for name in self._reads if name in used}
         bits = "".join("0" if self._stored(name) in stored else "1" for name in sorted(self._reads))
         self.spare = int(bits[::-1] or "0", 2)
@@ -99,19 +103,23 @@ class Load:
             self._head.check(version, follower.copy if isinstance(follower, live.LiveFollower) else None)
 
     @property
+    def may_learn(self) -> bool:
+        return self._served.is_mappable and live.may_learn(self._drafts.beside(self._served.runner.model))
+
+    @property
     def is_in_place(self) -> bool:
         """Whether `shards` are the model's own memory."""
         return self.map is not None and self.map.is_in_place
 
     def reload(self) -> None:
         """Load the buffers into the model, as one of SGLang's own updates."""
-        with self._writing():
+        with self._writing(), self._caches.dropped():
             self._update()
 
     def reload_and_learn(self, info: reshard.Info) -> None:
         """Each rank learns by itself, since a pipeline's stages get their calls one after the other."""
-        with self._code.noted():
-            self.reload()
+        with self._writing(), self._caches.dropped(), self._code.noted():
+            self._update()
         with self._writing():
             self.learn(info)
 
@@ -123,13 +131,13 @@ class Load:
             self._buffers,
             self._update,
             self._code,
-            self.reload,
+            self._caches,
+            self._update,
             logger,
             of_all_ranks=lambda it: [it],
             in_place=runner.device == "cpu",
             ahead=ahead,
         )
-        self.may_learn = self.map is not None or ahead is not None
         if self.map is not None and self.is_in_place:
             if self._head:
                 self._head.go_beside(self.map.shards)
@@ -144,14 +152,12 @@ class Load:
         with self._writing():
             self.map.wait_for_the_engine()
             follower.write()
+            self._caches.drop()
             try:
                 if (reason := self.map.why_void()) is None:
-                    self.map.write()
-                    return self._served.backoff.note_patch()
-                self._served.may_learn &= not self.map.has_moved()
+                    return self.map.write()
             except live.Diverged as error:
-                reason = str(error)
-                self._served.backoff.note_divergence()
+                reason = self.map.end(error)
             logger.warning("reshard runs SGLang's own update, since %s", reason)
             unfit, self.map = self.map, None
             if unfit.is_in_place:
@@ -165,6 +171,7 @@ class Load:
         # A load that fails halfway leaves no weights that a later version could keep.
         self._served.is_void |= not self._frozen
         yield
+        _warm_up.renew(self._served.runner)
         self._served.has_loaded(self._forms)
 
     @torch.no_grad()
@@ -198,6 +205,10 @@ class Load:
                     stack.callback(own.__setitem__, "quant_method", own["quant_method"])
                     own["quant_method"] = None
             yield
+
+
+def _is_unread(reads: Reads) -> bool:
+    return not (reads.boxes or reads.is_whole)
 
 
 def _reaches_end(reads: Reads) -> bool:

@@ -19,11 +19,12 @@ from reshard._engines.errand import Steps, aside
 from reshard._engines.fingerprint import check_fingerprint, fingerprint_of
 from reshard._engines.follower import Follower
 from reshard._engines.listing import RankListing
-from reshard._engines.live import LiveFollower
+from reshard._engines.live import Caches, LiveFollower
 from reshard._engines.sequence import ask_catalog
 from reshard.serving import Update
 
-from ._draft import Draft, drafts_of, follow_the_head
+from . import _constants
+from ._draft import Draft, drafts_of, follow_the_head, models_of
 from ._fit import Served, logger
 from ._labels import forget_loads, note_load
 from ._load import Load
@@ -49,6 +50,8 @@ class Rank:
         self._paused_at: float | None = None
         self._loaded: tuple[str, int, str] | None = None
         self._scheduler, self._served = scheduler, Served(scheduler.tp_worker.model_runner)
+        self._models = models_of(scheduler)
+        self._caches = Caches(self._models)
         #: The model that the rank reads and the follower's cluster, with the connection.
         self._session: tuple[tuple[str, str | None], reshard.Store] | None = None
         self._load: Load | None = None
@@ -96,7 +99,7 @@ class Rank:
             self._check_writable()
             if reason := self._served.obstacle():
                 raise reshard.InvalidArgument(reason)
-            load = Load(self._served, self._drafts, info)
+            load = Load(self._served, self._drafts, self._caches, info)
         self._planned = info, load
         return hex(load.spare)
 
@@ -110,7 +113,7 @@ class Rank:
         yield from self._drop_load()
         yield from aside(load.make_buffers)
         self._load = load
-        if self._served.is_random and self._served.may_learn and update.assume is None:
+        if self._served.is_random and load.may_learn and update.assume is None:
             self._ahead = yield from aside(
                 lambda: store.lease(update.model, info.version, timeout=update.timeout)
             )
@@ -219,6 +222,8 @@ class Rank:
     def forget_weights(self, *, are_gone: bool = False) -> None:
         """For when the model gets weights that are no version's."""
         self._served.is_void |= are_gone
+        for it in self._models if are_gone else ():
+            _constants.save(it)
         self._was_disturbed = True
         if self._load is not None and isinstance(self._follower, LiveFollower):
             self._drop_in_place()
@@ -236,12 +241,7 @@ class Rank:
             if isinstance(follower, LiveFollower) and not load.is_in_place:
                 self._drop_in_place()
             return
-        if (
-            self._served.backoff.count_load()
-            and self._served.may_learn
-            and load.may_learn
-            and not was_disturbed
-        ):
+        if load.may_learn and not was_disturbed:
             load.reload_and_learn(info)
         else:
             load.reload()

@@ -21,8 +21,10 @@ from torch.utils._pytree import tree_leaves
 import reshard
 from reshard._engines import progress
 from reshard._engines.drafts import stand_in
+from reshard._engines.live.caches import outdate_derived
 from reshard._torch.streams.slices import Reads, rehearsal, written_by
 
+from . import _addresses, _constants
 from ._packed_scales import unpack, unpacked
 from ._transposed import turn_back
 
@@ -58,14 +60,17 @@ def load(runner: Any, tensors: Iterable[tuple[str, torch.Tensor]]) -> None:
 @contextlib.contextmanager
 def updating(runner: Any) -> Iterator[None]:
     """One of SGLang's own updates, for the block to `load` in."""
-    runner.weight_updater.begin_weight_update()
-    try:
-        turn_back(runner.model)
-        with unpacked(runner.model):
-            yield
-    finally:
-        failure = runner.weight_updater.end_weight_update(run_post_load=False)
-        torch.get_device_module(runner.device).synchronize()
+    _constants.restore(runner.model)
+    with _addresses.kept(runner):
+        runner.weight_updater.begin_weight_update()
+        try:
+            turn_back(runner.model)
+            with unpacked(runner.model):
+                yield
+        finally:
+            failure = runner.weight_updater.end_weight_update(run_post_load=False)
+    torch.get_device_module(runner.device).synchronize()
+    outdate_derived(runner.model)
     if failure is not None:
         raise reshard.InvalidArgument(failure)
 

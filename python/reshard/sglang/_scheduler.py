@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 import torch.distributed as dist
 from sglang.srt.managers import io_struct
-from sglang.srt.runtime_context import get_serving
+from sglang.srt.runtime_context import get_exec, get_serving
 from sglang.srt.utils.common import TypeBasedDispatcher
 
 import reshard
@@ -35,6 +35,7 @@ OVERWRITING = (
 def attach(_: None, scheduler: Any) -> None:
     scheduler.reshard = Desk(scheduler)
     scheduler._request_dispatcher += TypeBasedDispatcher([(ReshardCall, scheduler.reshard.answer)])
+    _watch_releases(scheduler)
 
 
 def notice(scheduler: Any, request: Any) -> None:
@@ -43,14 +44,21 @@ def notice(scheduler: Any, request: Any) -> None:
         scheduler.reshard.rank.forget_weights()
     elif isinstance(request, io_struct.ContinueGenerationReqInput):
         scheduler.reshard.rank.requests.dropped_tokens = 0
-    elif _destroys_weights(request):
+    elif isinstance(request, io_struct.CheckWeightsReqInput) and request.action == "reset_tensors":
         scheduler.reshard.rank.forget_weights(are_gone=True)
 
 
-def _destroys_weights(request: Any) -> bool:
-    if isinstance(request, io_struct.ReleaseMemoryOccupationReqInput):
-        return not request.tags or "weights" in request.tags
-    return isinstance(request, io_struct.CheckWeightsReqInput) and request.action == "reset_tensors"
+def _watch_releases(scheduler: Any) -> None:
+    """SGLang may refuse a request to release the weights, or keep a copy of them."""
+    saver = scheduler.weight_updater.memory_saver_adapter
+    theirs = saver.pause
+
+    def pause(tag: str) -> None:
+        if tag == "weights":
+            scheduler.reshard.rank.forget_weights(are_gone=not get_exec().features.enable_weights_cpu_backup)
+        theirs(tag)
+
+    saver.pause = pause
 
 
 class Desk:

@@ -123,6 +123,7 @@ def _check_an_engine(
             buffers,
             engine.load,
             live.LoadCode(),
+            live.Caches(engine),
             lambda: None,
             log,
             of_all_ranks=lambda it: [it],

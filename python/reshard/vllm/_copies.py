@@ -11,6 +11,7 @@ import torch
 from numpy.typing import NDArray
 
 from reshard._engines import progress
+from reshard._engines.uploads import parts_of
 
 #: More threads than this copy no faster, since memory is the limit.
 HOST_THREADS = 8
@@ -39,7 +40,8 @@ class Copies:
         else:
             for live, host in self.pairs:
                 progress.note()
-                live.copy_(host, non_blocking=True)
+                for to, read in parts_of(live, host):
+                    to.copy_(read, non_blocking=True)
 
 
 def _bytes(tensor: torch.Tensor) -> NDArray[Any]:

@@ -15,6 +15,7 @@ from vllm.model_executor.model_loader.utils import get_draft_load_config
 import reshard
 from reshard._engines import drafts
 from reshard._engines.drafts import Tensors, is_one_checkpoint, misfit, stand_in
+from reshard._engines.live.caches import outdate_derived
 from reshard._torch.streams.slices import Reads, rehearsal
 from reshard._torch.tensors.dtypes import dtype_of
 
@@ -65,7 +66,7 @@ class Draft(drafts.Draft):
             start_reload(self.model)
             self._load_weights(tensors)
             _reload.finish(self.model, self._config, self._runner.device)
-            _reload.outdate_derived(self.model)
+            outdate_derived(self.model)
 
     def _load_weights(self, tensors: Tensors) -> set[str] | None:
         with self.shielded():

@@ -24,6 +24,7 @@ from reshard._torch.streams.slices import Bounds
 from reshard._torch.tensors.frozen import declared, is_within
 from reshard._torch.tensors.modules import persistent_buffers
 
+from . import _scores
 from ._experts import Experts
 from ._prefixes import renamed
 
@@ -113,7 +114,7 @@ def _check_spare_biases(
             # A checkpoint may lack a tied head. The back end for transformers gives a head any bias.
             own = {ending(it) for it, _ in model.named_parameters(remove_duplicate=False)}
             is_spare = HEAD in own and ending(name) not in own and not config.using_transformers_backend()
-        if is_spare:
+        if is_spare and not (name == _scores.BIAS and _scores.takes_any_bias(model)):
             raise _no_place(info, name)
 
 

@@ -22,7 +22,8 @@ from reshard._engines.buffers import marks_of, unfamiliar
 from reshard._engines.drafts import DraftLoad
 from reshard._engines.follower import Follower
 from reshard._engines.forms import Form, ending, forms_of, quantisation_of, tensors_of
-from reshard._engines.live import LiveFollower, LoadCode, Map, learn
+from reshard._engines.live import Caches, LiveFollower, LoadCode, Map, learn, may_learn
+from reshard._engines.live.caches import outdate_derived
 from reshard._engines.staging import buffers_for
 from reshard._engines.ties import TiedHead
 from reshard._torch.quantising.served import check_loaded
@@ -30,7 +31,7 @@ from reshard._torch.streams.slices import Bounds, Reads, Unforeseen, sliced
 from reshard._torch.tensors.dtypes import dtype_of
 from reshard._torch.tensors.frozen import declared
 
-from . import _frozen, _packing, _reload
+from . import _frozen, _packing, _reload, _scores
 from ._copies import Copies
 from ._experts import Experts
 from ._fit import check_reads, constants, head_from_embedding
@@ -62,7 +63,6 @@ class Load:
         drafts: What draft models take of them. Their buffers are among the `shards`.
         proven: Whether a version has been loaded this way.
         map: What stands in for vLLM's reload, once it has been learned.
-        may_learn: Whether a map is worth a try.
         code: It must have noted the load that `learn` follows.
     """
 
@@ -112,7 +112,8 @@ class Load:
         self._stand_ins = head_from_embedding(model, config, info, known)
         for name, stored in self._stand_ins.items():
             metas.append(ParamMeta(name, dtype_of(info.tensors[stored]), info.tensors[stored].shape))
-        needed = [it for it in metas if it.name not in self._offered]
+        self._own_bias = {_scores.BIAS} if _scores.takes_any_bias(model) else set()
+        needed = [it for it in metas if it.name not in self._offered and it.name not in self._own_bias]
         with self._experts.expected(), _frozen.hidden(model, self.frozen):
             plan, addresses = _plan(model, needed, void)
             planned = {
@@ -133,7 +134,7 @@ class Load:
         self.shards += drafts.make_buffers(device)
         self._buffers = list(self.shards)
         self.shards += self._head.shards if self._head else []
-        self.may_learn = not self.streamed and not _moves_weights(get_current_vllm_config())
+        self._is_mappable = not self.streamed and not _moves_weights(get_current_vllm_config())
 
     def fits(self, info: reshard.Info) -> bool:
         """Whether a version has the same tensors, however its trainer cut them, and the same own buffers."""
@@ -149,6 +150,10 @@ class Load:
             return False
         self._layout, self._marks = info.layout, marks
         return True
+
+    @property
+    def may_learn(self) -> bool:
+        return self._is_mappable and may_learn(self.drafts.beside(self._model))
 
     @property
     def is_in_place(self) -> bool:
@@ -221,7 +226,11 @@ class Load:
         self.drafts.load()
 
     def learn(
-        self, info: reshard.Info, of_all_ranks: Callable[[Any], list[Any]], ahead: reshard.Held | None
+        self,
+        info: reshard.Info,
+        caches: Caches,
+        of_all_ranks: Callable[[Any], list[Any]],
+        ahead: reshard.Held | None,
     ) -> None:
         """For the ranks that learn together, which have just loaded this version, or else have no weights."""
 
@@ -253,6 +262,7 @@ class Load:
             self._buffers,
             load,
             self.code,
+            caches,
             self.reload,
             logger,
             of_all_ranks=of_all_ranks,
@@ -260,7 +270,6 @@ class Load:
             ahead=ahead,
             scratch=lambda: [view for view, _ in self._copies.pairs],
         )
-        self.may_learn = self.map is not None or ahead is not None
         if self.map is not None and self.is_in_place:
             if self._head:
                 self._head.go_beside(self.map.shards)
@@ -275,23 +284,27 @@ class Load:
             write()
             _reload.keep_ties(self._model)
             _reload.finish(self._model, self._config, self._device)
-        _reload.outdate_derived(self._model)
+        outdate_derived(self._model)
 
     def _load(self, tensors: Iterable[tuple[str, torch.Tensor]]) -> set[str] | None:
         offered: list[tuple[str, torch.Tensor]] = []
+        taken: list[str] = []
 
         def needed() -> Iterator[tuple[str, torch.Tensor]]:
             for name, tensor in tensors:
                 progress.note()
                 if name in self._offered:
                     offered.append((name, tensor))
+                elif name in self._own_bias:
+                    _scores.load_bias(self._model, tensor)
+                    taken.append(name)
                 else:
                     yield name, tensor
 
         with unwrapped(self._model):
             with self._experts.expected():
                 loaded = self._model.load_weights(needed())  # type: ignore[operator]
-            taken = [name for it in offered for name in _offer(self._model, *it)]
+            taken += [name for it in offered for name in _offer(self._model, *it)]
         return None if loaded is None else {*loaded, *taken}
 
     def _stored(self, name: str) -> str:

@@ -135,11 +135,6 @@ def finish(model: torch.nn.Module, config: ModelConfig, device: torch.device) ->
         config.word_embeddings_untied_by_checkpoint = was_untied
 
 
-def outdate_derived(model: torch.nn.Module) -> None:
-    """Some layers cache what they derive from a weight until its version counter moves. No load moves it."""
-    torch.autograd.graph.increment_version(list(model.parameters()))
-
-
 def check_complete(
     model: torch.nn.Module, config: ModelConfig, loaded: set[str] | None, known: Iterable[str]
 ) -> None:
@@ -258,7 +253,7 @@ def undone(
     tensors = [(it, it.data, dict(vars(it))) for it in named.values()]
     worth = (it for name, it in named.items() if name not in void or getattr(it, "fill_on_reload", False))
     memory = {it.untyped_storage().data_ptr(): _bytes(it) for it in worth}
-    copies = [(live, live.to("cpu", copy=True)) for live in memory.values()]
+    copies = [(live, live.to("cpu", copy=True)) for live in progress.noting(memory.values())]
     # A loader may register new tensors.
     own: list[Any] = [it for module in model.modules() for it in (module._parameters, module._buffers)]
     tables = [(it, dict(it)) for it in own]
@@ -271,7 +266,7 @@ def undone(
             for table, entries in tables:
                 table.clear()
                 table.update(entries)
-            for live, copy in copies:
+            for live, copy in progress.noting(copies):
                 live.copy_(copy)
             for tensor, data, attributes in tensors:
                 tensor.data = data

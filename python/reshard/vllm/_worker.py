@@ -41,6 +41,7 @@ def extend_worker() -> None:
         replace(Worker, name, _failing_last)
     replace(Worker, "update_weights", functools.partial(_failing_last, fails_on_all=True))
     replace(Worker, "initialize_from_config", _find_drafts)
+    replace(Worker, "compile_or_warm_up_model", _warm_up)
     replace(Worker, "remove_lora", _remove_adapter)
     replace(Worker, "reload_weights", _reloading)
     replace(Worker, "reset_weights", _resetting)
@@ -96,6 +97,12 @@ def _find_drafts(worker: Worker, call: Callable[[], T]) -> T:
     return call()
 
 
+def _warm_up(worker: Worker, call: Callable[[], T]) -> T:
+    result = call()
+    worker.weight_transfer_engine.note_warmed_up()
+    return result
+
+
 def _overwriting(worker: Worker, call: Callable[[], T]) -> T:
     worker.weight_transfer_engine.forget_weights()
     return call()
@@ -108,7 +115,8 @@ def _resetting(worker: Worker, call: Callable[[], None]) -> None:
 
 
 def _reloading(worker: Worker, call: functools.partial[T]) -> T:
-    result, engine = _overwriting(worker, call), worker.weight_transfer_engine
+    with (engine := worker.weight_transfer_engine).caches.dropped():
+        result = _overwriting(worker, call)
     engine.void.clear()
     engine.base.take_from_vllm(is_checkpoint=arguments_of(call)["weights_iterator"] is None)
     return result

@@ -12,7 +12,8 @@ from vllm.config import ModelConfig
 
 import reshard
 from reshard._engines.follower import Follower
-from reshard._engines.live import Backoff, Diverged
+from reshard._engines.live import Caches, Diverged
+from reshard._engines.live.caches import outdate_derived
 
 from . import _reload
 from ._load import Load
@@ -27,12 +28,13 @@ class Writing:
         torn: Whether the model holds no version. The caller clears it once an update has succeeded.
         was_disturbed: Whether a map was voided since the last load. An engine that sleeps in each step
             would learn one in vain, so only a load that follows another straight away does.
+        caches: Those of the model, and once the engine has warmed up of its drafts too.
     """
 
     def __init__(self, model: torch.nn.Module, config: ModelConfig, device: torch.device) -> None:
         self._model, self._config, self._device = model, config, device
         self.torn = self.was_disturbed = self._has_had_a_map = False
-        self._backoff = Backoff()
+        self.caches = Caches(model)
         self._loader: _Loader | None = None
 
     def patch(self, load: Load, follower: Follower | None, version: int, plan: Callable[[], Load]) -> None:
@@ -45,17 +47,16 @@ class Writing:
             if follower:
                 load.map.wait_for_the_engine()
                 follower.write()
+            self.caches.drop()
             try:
-                reason = "other code has loaded weights" if self._loader.has_run else load.map.why_void()
-                if reason is None:
-                    load.map.write()
-                    return self._backoff.note_patch()
-                logger.warning("reshard runs vLLM's own reload, since %s", reason)
+                has_run = self._loader._reshard_has_run
+                if (reason := "other code has loaded weights" if has_run else load.map.why_void()) is None:
+                    return load.map.write()
             except Diverged as error:
-                logger.warning("reshard runs vLLM's own reload, since %s", error)
-                self._backoff.note_divergence()
+                reason = load.map.end(error)
+            logger.warning("reshard runs vLLM's own reload, since %s", reason)
             own, load.map = load.map, None
-            with own.replaced():
+            with self.caches.dropped(), own.replaced():
                 if own.is_in_place:
                     load = plan()
                     own.copy_to(load.shards)
@@ -73,16 +74,17 @@ class Writing:
         All ranks learn the first together, since a loader may call collectives. None that does gets a map, so
         a rank learns later ones by itself if the others still have theirs.
         """
-        would_learn = self._backoff.count_load() and load.may_learn and not self.was_disturbed
+        would_learn = load.may_learn and not self.was_disturbed
         self.was_disturbed = False
         self.torn = self.torn or not load.is_guarded
-        with load.code.noted() if would_learn else contextlib.nullcontext(), load.reloading():
+        noted = load.code.noted() if would_learn else contextlib.nullcontext()
+        with self.caches.dropped(), noted, load.reloading():
             learns = load.begin(lambda: load.write(streamed), void, would_learn)
             self.torn = True
             with on_all_ranks() if learns else contextlib.nullcontext():
                 _reload.finish(self._model, self._config, self._device)
                 load.drafts.load()
-        _reload.outdate_derived(self._model)
+        outdate_derived(self._model)
         load.proven = True
         if learns or (would_learn and self._has_had_a_map):
             self.learn(load, info, is_alone=not learns)
@@ -91,23 +93,20 @@ class Writing:
         self, load: Load, info: reshard.Info, *, is_alone: bool = False, ahead: reshard.Held | None = None
     ) -> None:
         self._loader = self._loader or _Loader(self._model)
-        load.learn(info, (lambda it: [it]) if is_alone else of_all_ranks, ahead)
+        load.learn(info, self.caches, (lambda it: [it]) if is_alone else of_all_ranks, ahead)
         self._has_had_a_map = load.map is not None
-        self._loader.has_run = False
+        self._loader._reshard_has_run = False
 
 
 class _Loader:
     """Notes each call of a model's `load_weights`, which may change what no map writes."""
 
-    # A map would take an entry of its `__dict__` for part of the model.
-    __slots__ = ("has_run",)
-
     def __init__(self, model: Any) -> None:
-        self.has_run, load_weights = False, model.load_weights
+        self._reshard_has_run, load_weights = False, model.load_weights
 
         @functools.wraps(load_weights)
         def noted(*arguments: Any, **keywords: Any) -> Any:
-            self.has_run = True
+            self._reshard_has_run = True
             return load_weights(*arguments, **keywords)
 
         model.load_weights = noted

@@ -27,18 +27,18 @@ from reshard._engines.assuming import start_from
 from reshard._engines.bell import ringing
 from reshard._engines.drafts import Draft, DraftLoad
 from reshard._engines.errand import Errand, Steps, aside
+from reshard._engines.expected import forms_by_config
 from reshard._engines.fingerprint import check_fingerprint, fingerprint_of
 from reshard._engines.follower import Ahead, Follower
 from reshard._engines.forms import Form, forms_in
 from reshard._engines.listing import RankListing
-from reshard._engines.live import LiveFollower
+from reshard._engines.live import Caches, LiveFollower
 from reshard._engines.progress import show_at
 from reshard._engines.sequence import ask_catalog
 from reshard._engines.settings import Settings
 from reshard.serving import Update
 
-from . import _fit, _frozen, _reload
-from ._expected import forms_by_config
+from . import _fit, _frozen, _reload, _scores
 from ._guard import refuse_an_unguarded_server
 from ._infos import InitInfo, UpdateInfo
 from ._load import Load
@@ -103,6 +103,14 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
     def torn(self) -> bool:
         """Whether a load has failed halfway, so that the model holds no version."""
         return self._writing.torn
+
+    @property
+    def caches(self) -> Caches:
+        return self._writing.caches
+
+    def note_warmed_up(self) -> None:
+        """What the models make from now on is in no captured graph."""
+        self._writing.caches = Caches(torch.nn.ModuleList([self.model, *(it.model for it in self.drafts)]))
 
     def init_transfer_engine(self, init_info: InitInfo) -> None:
         self._run(self.initialising(init_info))
@@ -418,11 +426,12 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         store, init = self._connected()
         if self._known is None:
             self._known = forms_in(self.model_config.model, self.model_config.revision)
-            self._expected = self._known or forms_by_config(self.model_config)
+            self._expected = self._known or forms_by_config(self.model_config, logger)
         self._check_awake()
         _fit.check_forms(self.model, self.model_config, info, self._known, self._expected)
         with torch.no_grad():
             _reload.fit_heads_bias(self.model, self.model_config, info.tensors, self._known)
+            _scores.fit_bias(self.model, info.tensors, self._known)
         yield from aside(self._drop_load())
         load = self._plan(info, self._known)
         if load.shards:

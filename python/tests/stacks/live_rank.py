@@ -116,6 +116,11 @@ def cache(rank: int) -> bool:
     return torch.equal(vars(now.engine.model).setdefault("twice", norm * 2), norm * 2)
 
 
+def set_a_flag(rank: int, *ranks: int) -> None:
+    if rank in ranks:
+        now.engine.model.has_served = True
+
+
 def scribble_on_all(rank: int) -> None:
     for it in now.engine.model.parameters():
         it.data.fill_(3)

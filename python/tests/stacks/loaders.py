@@ -84,7 +84,9 @@ class Sglang:
         their.install_model_execution_configs(their.resolve_model_execution_configs(self._configs))
         with their.model_role_scope(role), mock.patch.object(DefaultModelLoader, "postprocess_weights"):
             return get_model(
-                model_config=self.config, load_config=LoadConfig(), device_config=DeviceConfig("cpu")
+                model_config=self.config,
+                load_config=LoadConfig(_format_of(folder)),
+                device_config=DeviceConfig("cpu"),
             )
 
     def runner(self, folder: Path, is_draft: bool = False) -> SimpleNamespace:
@@ -105,8 +107,15 @@ class Sglang:
             weight_scope=scope,
             load_rejection=lambda _: None,
         )
-        settings = {"model_config": self.config, "load_config": SimpleNamespace(load_format="auto")}
+        settings = {
+            "model_config": self.config,
+            "load_config": SimpleNamespace(load_format=_format_of(folder)),
+        }
         return SimpleNamespace(model=model, weight_updater=updater, device="cpu", **settings)
+
+
+def _format_of(folder: Path) -> str:
+    return "auto" if any(folder.glob("*.safetensors")) else "dummy"
 
 
 def _free_port() -> int:

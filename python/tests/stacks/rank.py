@@ -226,7 +226,7 @@ def call_it_quantised(rank: int) -> None:
 
 
 def hide_from_transformers(rank: int) -> None:
-    mock.patch("reshard.vllm._expected._model", side_effect=ValueError("an unknown model")).start()
+    mock.patch("reshard._engines.expected._model", side_effect=ValueError("an unknown model")).start()
 
 
 def use_fp8_kernels(rank: int) -> None:

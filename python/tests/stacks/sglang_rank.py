@@ -1,6 +1,7 @@
 """One of SGLang's ranks with its real model and loaders, and a stand-in for its scheduler."""
 
 import functools
+import os
 import sys
 from pathlib import Path
 from types import SimpleNamespace
@@ -9,7 +10,7 @@ from unittest import mock
 import torch
 
 import reshard
-from reshard._engines import live
+from reshard._engines import live, starting
 from reshard._engines.errand import Errand
 from reshard._engines.fingerprint import fingerprint_of
 from reshard._engines.live.code import KNOWN
@@ -18,22 +19,27 @@ from reshard.serving import Update
 
 from . import loaders
 
-now = SimpleNamespace(rank=None, model=None, learning=None, addresses=None, draft=None)
+now = SimpleNamespace(rank=None, model=None, learning=None, addresses=None, draft=None, draft_worker=None)
 # Its stand-ins run in a load, for SGLang's own code.
 KNOWN.add(__package__)
 
 
 @functools.cache
 def _engine() -> loaders.Sglang:
-    """With the hook that a server's plugin gives it."""
     made = loaders.Sglang()
+    hook()
+    return made
+
+
+def hook() -> None:
+    """Those that a server's plugin gives its loaders."""
     from sglang.srt.plugins.hook_registry import HookRegistry, HookType
 
-    from reshard.sglang import _transposed
+    from reshard.sglang import _constants, _transposed
 
     HookRegistry.register(_transposed.PROCESSING, _transposed.keep, HookType.AROUND)
+    HookRegistry.register(_constants.DUMMY_START, _constants.save, HookType.BEFORE)
     HookRegistry.apply_hooks()
-    return made
 
 
 def _cold_start(folder: Path, is_draft: bool = False) -> SimpleNamespace:
@@ -67,9 +73,15 @@ def _with_draft(model: torch.nn.Module, worker: SimpleNamespace | None) -> torch
     )
 
 
-def boot(folder: Path, on_gpu: bool = False, draft: dict | None = None) -> None:
+def boot(folder: Path, on_gpu: bool = False, draft: dict | None = None, from_the_store: bool = False) -> None:
+    os.environ.pop(starting.STARTS_EMPTY, None)
+    os.environ.update({starting.STARTS_EMPTY: "1"} if from_the_store else {})
     runner = _cold_start(folder)
     now.draft, now.draft_worker = draft, draft and _draft_worker(runner, **draft)
+    attach(runner, on_gpu)
+
+
+def attach(runner, on_gpu: bool = False) -> None:
     from reshard.sglang._rank import Rank
 
     if now.rank is not None:
@@ -88,9 +100,97 @@ def boot(folder: Path, on_gpu: bool = False, draft: dict | None = None) -> None:
 
 def lose_the_weights() -> None:
     """As if it had started with `--load-format dummy`."""
+    from sglang.srt.model_loader import weight_utils
+
     now.rank._served.is_void = now.rank._served.is_random = True
+    with torch.no_grad():
+        weight_utils.initialize_dummy_weights(now.model)
     for it in now.model.parameters():
         it.data.view(torch.uint8).fill_(1) if it.ndim > 1 else None
+
+
+def release(is_accepted: bool, has_backup: bool) -> None:
+    """What the scheduler does for `/release_memory_occupation`."""
+    from sglang.srt.managers.io_struct import ReleaseMemoryOccupationReqInput
+
+    from reshard.sglang import _scheduler
+
+    def pause(_tag: str) -> None:
+        for it in () if has_backup else now.model.parameters():
+            it.data.zero_()
+
+    scheduler = mock.MagicMock(reshard=SimpleNamespace(rank=now.rank))
+    (saver := scheduler.weight_updater.memory_saver_adapter).pause = pause
+    with mock.patch.object(_scheduler, "get_exec") as settings:
+        settings().features.enable_weights_cpu_backup = has_backup
+        _scheduler._watch_releases(scheduler)
+        _scheduler.notice(scheduler, ReleaseMemoryOccupationReqInput(tags=["weights"]))
+        if is_accepted:
+            saver.pause("weights")
+
+
+def boot_with_marlin(folder: Path) -> None:
+    """As on a GPU without FP8. The kernel that repacks only reshapes here."""
+    _engine()
+    from sglang.srt.layers.quantization import fp8, marlin_utils_fp8
+
+    def init(method, config, theirs=fp8.Fp8LinearMethod.__init__) -> None:
+        theirs(method, config)
+        method.use_marlin = True
+
+    kernels = {
+        "marlin_make_workspace": lambda _: torch.zeros(8, dtype=torch.int32),
+        "gptq_marlin_repack": lambda b_q_weight, size_k, **_: b_q_weight.reshape(size_k // 16, -1).clone(),
+    }
+    with (
+        mock.patch.object(fp8.Fp8LinearMethod, "__init__", init),
+        mock.patch.multiple(marlin_utils_fp8, create=True, **kernels),
+    ):
+        boot(folder, on_gpu=True)
+
+
+def changed_by_a_plan_on_cuda(folder: Path, model: str) -> list[str]:
+    from sglang.srt.models.deepseek_common import deepseek_weight_loader
+
+    with mock.patch.object(deepseek_weight_loader, "_is_cuda", True):
+        boot(folder, on_gpu=True)
+        before = _state(now.model)
+        stage(model, 1)
+    assert has_packed_scales() and any("w_kc" in it for it in before)
+    return [path for path, it in _state(now.model).items() if not torch.equal(it, before[path])]
+
+
+def capture_a_graph() -> None:
+    """The forward pass makes a wide copy of a norm on demand, and a graph goes on reading that."""
+    from reshard.sglang import _warm_up
+
+    def forward(hidden):
+        return hidden * now.__dict__.setdefault("in_graphs", now.model.model.norm.weight.float() * 2)
+
+    now.__dict__.pop("in_graphs", None)
+    with mock.patch.object(type(now.model), "forward", staticmethod(forward)):
+        _warm_up.watched(lambda it: it.model.forward(torch.ones(1)), now.rank._served.runner)
+
+
+def version_counters() -> list[int]:
+    return [it._version for it in now.model.parameters()]
+
+
+def derive_a_limit(grows: bool = False) -> None:
+    """Have each load make a tensor anew, as for TRT-LLM's experts, and capture the first in a graph."""
+    model, load_weights = now.model, type(now.model).load_weights
+
+    def deriving(weights):
+        load_weights(model, weights)
+        model.limits = (model.model.norm.weight.data.repeat(1 + grows) * 2,)
+
+    with now.rank._caches.dropped():
+        model.load_weights, model.limits = deriving, (model.model.norm.weight.data * 2,)
+    now.rank._served.runner.decode_cuda_graph_captured, now.in_graphs = True, model.limits[0].data
+
+
+def limit_in_graphs() -> list[float]:
+    return now.in_graphs.tolist()
 
 
 def stage(model: str, version: int) -> list:

@@ -309,6 +309,7 @@ def test_a_scheduler_runs_only_once_a_loads_pause_and_a_users_have_both_ended(or
 def rank(monkeypatch):
     """One with a stand-in for its scheduler, and any version staged."""
     monkeypatch.setattr(_rank, "Served", mock.Mock())
+    monkeypatch.setattr(_rank, "models_of", lambda _: torch.nn.ModuleList())
     monkeypatch.setattr(_rank.Rank, "_ready", lambda *_: (mock.Mock(), None, None))
     return _rank.Rank(mock.MagicMock())
 

@@ -1,12 +1,15 @@
 """After any updates through a map, all that SGLang's model can reach equals a cold start's."""
 
+import contextlib
 import multiprocessing
+import operator
 import subprocess
 from concurrent.futures import ProcessPoolExecutor
 
 import pytest
 import torch
 from conftest import COMMAND
+from known import known_bug
 
 import reshard
 from reshard.torch import Publisher
@@ -105,11 +108,9 @@ def test_any_updates_equal_a_cold_start(following, case, on_gpu):
     check_any_updates(following, *CASES[case], on_gpu)
 
 
-@pytest.mark.parametrize(
-    ("case", "on_gpu"), [*((it, False) for it in CASES if it != "a state space"), ("experts", True)]
-)
+@pytest.mark.parametrize(("case", "on_gpu"), [*((it, False) for it in CASES), ("experts", True)])
 def test_an_engine_without_weights_learns_its_map_before_its_first_version(following, case, on_gpu):
-    """SGLang's Falcon-H1 has parameters that no version fills, so it takes none after a dummy start."""
+    """SGLang's Falcon-H1 has parameters that no version fills."""
     family, quantize = CASES[case]
     assert following(family(0).bfloat16(), quantize, on_gpu, is_empty=True).is_exact()
 
@@ -145,18 +146,17 @@ def test_a_version_that_another_process_has_written_is_refused_before_a_second_w
         run(rank.check_ready, staged)
 
 
-def test_a_map_is_learned_again_after_the_loader_has_decided_otherwise(run, store, model, tmp_path):
+def test_no_map_is_learned_again_after_the_loader_has_decided_otherwise(run, store, model, tmp_path):
     (trainer := llama(0).bfloat16()).save_pretrained(tmp_path)
     run(rank.boot, tmp_path)
     run(rank.decide_by_a_value)
     with Publisher(store, model, trainer) as publisher, torch.no_grad():
         engine, reloads = Following(run, publisher, model, tmp_path), []
-        for changes in (0, 0, 1, 1, 1, 1, 0, 0):
+        for changes in (0, 0, 1, 0, 0):
             trainer.model.norm.weight[0] += changes
             reloads.append(int(engine.step() == "reload"))
             assert run(rank.decided) == trainer.model.norm.weight[0]
-    # A map that has served is learned again at once. The one that hasn't makes the next wait.
-    assert reloads == [0, 0, 1, 0, 1, 1, 0, 0]
+    assert reloads == [0, 0, 1, 1, 1]
 
 
 def test_weights_that_were_overwritten_are_mended_or_leave_no_version(run, following):
@@ -170,6 +170,17 @@ def test_weights_that_were_overwritten_are_mended_or_leave_no_version(run, follo
         run(rank.load, staged)
     assert run(rank.version) is None
     assert engine.step() and engine.is_exact()
+
+
+@known_bug("weight-overwritten-after-its-check-stays-wrong", AssertionError, "embed_tokens")
+def test_a_weight_that_is_overwritten_after_its_check_is_mended_though_no_version_changes_it(run, following):
+    engine = following(trainer := qwen3(0).bfloat16())
+    trainer.model.embed_tokens.requires_grad_(False)
+    nudge(trainer, by=0.1)
+    staged = engine.stage()
+    run(rank.scribble)
+    run(rank.load, staged)
+    assert engine.is_exact()
 
 
 def test_a_head_that_is_stored_apart_is_compared_before_the_embedding_is_patched(run, store, model, tmp_path):
@@ -188,6 +199,95 @@ def test_a_head_that_is_stored_apart_is_compared_before_the_embedding_is_patched
     assert run(rank.version) == 3
 
 
+def test_sglangs_own_update_moves_each_version_counter(run, following):
+    engine = following(llama(0).bfloat16())
+    run(rank.forget)
+    before = run(rank.version_counters)
+    assert engine.step() == "reload"
+    assert all(map(operator.gt, run(rank.version_counters), before))
+
+
+@pytest.mark.parametrize("on_gpu", [False, True])
+def test_a_tensor_that_each_update_makes_anew_keeps_its_address(run, store, model, tmp_path, on_gpu):
+    (trainer := llama(0).bfloat16()).save_pretrained(tmp_path)
+    run(rank.boot, tmp_path, on_gpu)
+    run(rank.derive_a_limit)
+    with Publisher(store, model, trainer) as publisher:
+        engine = Following(run, publisher, model, tmp_path)
+        for _ in range(2):
+            nudge(trainer, share=1, by=0.1)
+            assert engine.step() != "reload"
+            assert run(rank.limit_in_graphs) == (trainer.model.norm.weight * 2).tolist()
+    run(rank.derive_a_limit, True)
+    run(rank.forget)
+    with pytest.raises(reshard.InvalidArgument, match="another shape or dtype than its CUDA graphs read"):
+        run(rank.load, run(rank.stage, model, engine.version))
+
+
+def test_what_a_warm_up_has_derived_is_made_anew_where_graphs_read_it(run, store, model, tmp_path):
+    (trainer := llama(0).bfloat16()).save_pretrained(tmp_path)
+    run(rank.boot, tmp_path)
+    run(rank.capture_a_graph)
+    with Publisher(store, model, trainer) as publisher:
+        for _ in range(2):
+            nudge(trainer, share=1, by=0.1)
+            assert Following(run, publisher, model, tmp_path).step() == "in place"
+            assert run(rank.limit_in_graphs) == (trainer.model.norm.weight * 2).tolist()
+
+
+@pytest.mark.parametrize("is_released", [False, True], ids=["refused", "released"])
+@pytest.mark.parametrize("has_backup", [False, True], ids=["no backup", "backup"])
+def test_frozen_parts_are_refused_only_once_their_memory_is_lost(
+    run, store, model, tmp_path, is_released, has_backup
+):
+    (trainer := falcon_h1(0).bfloat16()).save_pretrained(tmp_path)
+    run(rank.boot, tmp_path)
+    trained = {name: it for name, it in trainer.state_dict().items() if "embed_tokens" not in name}
+    with Publisher(store, model, trained, frozen=["model.embed_tokens"]) as publisher:
+        (engine := Following(run, publisher, model, tmp_path)).step()
+        run(rank.release, is_released, has_backup)
+        assert run(rank.version) == (None if is_released else 1)
+        if is_released and not has_backup:
+            with pytest.raises(reshard.InvalidArgument, match="has no weights there"):
+                engine.step()
+        else:
+            engine.step()
+    with Publisher(store, whole := f"{model}-whole", trainer, names="checkpoint") as publisher:
+        (engine := Following(run, publisher, whole, tmp_path)).step()
+        assert engine.is_exact()
+
+
+@pytest.mark.parametrize("from_the_store", [False, True])
+def test_an_engine_without_a_checkpoint_tells_its_own_tensors_from_a_versions(
+    run, store, model, tmp_path, from_the_store
+):
+    (trainer := falcon_h1(0).bfloat16()).config.architectures = ["FalconH1ForCausalLM"]
+    trainer.config.save_pretrained(tmp_path)
+    run(rank.boot, tmp_path, False, None, from_the_store)
+    whole = trainer.state_dict()
+
+    def step(tensors):
+        with Publisher(store, model, tensors, relaunch=True) as publisher:
+            Following(run, publisher, model, tmp_path).step()
+
+    with pytest.raises(reshard.InvalidArgument, match=r"no tensor for the engine's 'model.final_layernorm"):
+        step({name: it for name, it in whole.items() if "final_layernorm" not in name})
+    with (
+        contextlib.nullcontext()
+        if from_the_store
+        else pytest.raises(reshard.InvalidArgument, match="no place")
+    ):
+        step(whole | {"unused.bias": torch.ones(2)})
+
+
+def test_an_engine_that_has_packed_its_weights_for_marlin_says_so(run, store, model, tmp_path):
+    with Publisher(store, model, qwen3(0).bfloat16(), names="checkpoint", quantize="fp8-block") as publisher:
+        (engine := Following(run, publisher, model, tmp_path)).publish()
+        run(rank.boot_with_marlin, engine.export())
+        with pytest.raises(reshard.InvalidArgument, match="for Marlin"):
+            engine.stage()
+
+
 @pytest.mark.parametrize(("family", "on_gpu"), [(qwen3, False), (llama, True)])
 def test_scales_that_blackwell_packs_stay_at_their_addresses(run, following, family, on_gpu):
     """This comes last, since the pretence stays."""
@@ -195,3 +295,11 @@ def test_scales_that_blackwell_packs_stay_at_their_addresses(run, following, fam
     make = qwen3 if family is qwen3 else lambda seed: llama(seed, num_key_value_heads=2)
     check_any_updates(following, make, "fp8-block", on_gpu)
     assert run(rank.has_packed_scales) and run(rank.has_its_first_addresses)
+
+
+def test_planning_leaves_what_a_loader_derives_as_it_was(run, store, model, tmp_path):
+    """On Blackwell, a rehearsal's scales are 1, and DeepSeek's loader works out its attention with them."""
+    run(rank.pretend_to_be_blackwell)
+    with Publisher(store, model, deepseek(0), names="checkpoint", quantize="fp8-block") as publisher:
+        (engine := Following(run, publisher, model, tmp_path)).publish()
+        assert run(rank.changed_by_a_plan_on_cuda, engine.export(), model) == []

@@ -161,19 +161,28 @@ def test_a_version_that_the_loader_would_decide_otherwise_for_is_left_to_it(rank
     step(compares=False)
     assert "reload" not in ways(ranks)
     found = []
-    for changes in (1, 1, 1, 1, 0, 0, 1, 0):
+    for changes in (1, 0, 0):
         trainer.model.norm.weight[0] += changes
         nudge(trainer, by=0.1)
         assert step() == []
         found.append(ways(ranks).count("reload"))
-    # A map that has served is learned again at once. The one that hasn't makes the next wait.
-    assert found == [2, 0, 2, 2, 0, 0, 2, 0]
+    assert found == [2, 2, 2]
 
 
 @pytest.mark.parametrize("on_gpu", [False, True])
-def test_a_rank_whose_weight_was_replaced_reloads_and_learns_alone(ranks, following, on_gpu):
+def test_a_rank_whose_weight_was_replaced_reloads_alone(ranks, following, on_gpu):
     step = following(trainer := llama(0), on_gpu=on_gpu)
     ranks.run(live_rank.replace_a_weight, 1)
+    usual = "copies" if on_gpu else "in place"
+    for _ in range(2):
+        nudge(trainer, by=0.1)
+        assert step() == [] and ways(ranks) == [usual, "reload"]
+
+
+@pytest.mark.parametrize("on_gpu", [False, True])
+def test_a_rank_that_has_gained_a_flag_reloads_once_and_learns_alone(ranks, following, on_gpu):
+    step = following(trainer := llama(0), on_gpu=on_gpu)
+    ranks.run(live_rank.set_a_flag, 1)
     usual = "copies" if on_gpu else "in place"
     for way in ("reload", usual, usual):
         nudge(trainer, by=0.1)
@@ -221,17 +230,15 @@ def test_an_update_that_changes_nothing_mends_all_that_other_code_has_written(ra
 @pytest.mark.parametrize(
     ("cache", "loader", "way"),
     [
-        (live_rank.cache, live_rank.dropping, "reload"),
+        (live_rank.cache, live_rank.dropping, "in place"),
         (own_model.forward, own_model.load_weights, "reload"),
         (live_rank.cache, None, "in place"),
     ],
 )
-def test_a_cache_that_is_made_after_the_first_update_is_left_to_the_loader(
-    ranks, following, cache, loader, way
-):
+def test_a_cache_that_is_made_between_updates_is_dropped(ranks, following, cache, loader, way):
     step = following(trainer := llama(0), loader=loader)
     for _ in range(3):
-        assert all(ranks.run(cache)) or loader is None
+        assert all(ranks.run(cache))
         nudge(trainer, by=0.1)
         step(compares=False)
     assert ways(ranks) == [way] * 2
@@ -239,7 +246,7 @@ def test_a_cache_that_is_made_after_the_first_update_is_left_to_the_loader(
 
 def test_a_trainer_is_told_of_an_update_that_has_ended_the_map(ranks, following, model):
     step = following(llama(0))
-    ranks.run(live_rank.cache)
+    ranks.run(live_rank.set_a_flag, 0, 1)
     step(version := step.publish(), compares=False)
     told = [(it["reads"], it["loaded"]) for it in ranks.run(live_rank.progress, version)]
     assert ways(ranks) == ["reload"] * 2 and told == [(model, version)] * 2

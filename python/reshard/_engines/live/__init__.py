@@ -1,9 +1,9 @@
 """Patching an engine's weights where it computes. See `journal/live-weights.md`."""
 
-from .backoff import Backoff
+from .caches import Caches
 from .code import LoadCode
 from .follower import LiveFollower
-from .learning import learn
+from .learning import learn, may_learn
 from .map import Diverged, Map
 
-__all__ = ["Backoff", "Diverged", "LiveFollower", "LoadCode", "Map", "learn"]
+__all__ = ["Caches", "Diverged", "LiveFollower", "LoadCode", "Map", "learn", "may_learn"]

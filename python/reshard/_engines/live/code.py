@@ -47,7 +47,7 @@ class LoadCode:
         def note(frame: FrameType, event: str, argument: Any) -> None:
             if (module := frame.f_globals.get("__name__")) in settled or is_collecting:
                 return
-            if (_package_of(frame) in KNOWN and module not in _EXCEPTIONS) or _is_generated(frame):
+            if is_known(module) or _is_generated(frame):
                 settled.add(module)
             elif not _is_aside(frame, outer):
                 settled.add(module)
@@ -64,6 +64,10 @@ class LoadCode:
         finally:
             sys.settrace(own)
             gc.callbacks.remove(note_collection)
+
+
+def is_known(module: object) -> bool:
+    return str(module).partition(".")[0] in KNOWN and module not in _EXCEPTIONS
 
 
 def _package_of(frame: FrameType) -> str:

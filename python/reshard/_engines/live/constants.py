@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import weakref
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator
 
 import torch
 
+from ..uploads import Uploads
 from .strided import Copy, between
 from .views import ends_of
 
@@ -38,23 +39,18 @@ class Constants:
 
     def __init__(self, places: Iterable[tuple[torch.UntypedStorage, Copy]]) -> None:
         self._zeros: list[torch.Tensor] = []
-        self._others: list[tuple[torch.Tensor, torch.Tensor]] = []
+        others = []
         for storage, place in places:
             if (it := ends_of(place, storage, storage)[0]).any():
-                self._others.append((it, it.to("cpu", copy=True)))
+                others.append((it, it.to("cpu", copy=True)))
             else:
                 self._zeros.append(it)
+        self._others = Uploads(others)
 
     def write(self) -> None:
         if self._zeros:
             torch._foreach_zero_(self._zeros)
-        copy_all(self._others)
-
-
-def copy_all(pairs: Sequence[tuple[torch.Tensor, torch.Tensor]]) -> None:
-    """Each is what a copy writes, and what it reads."""
-    if pairs:
-        torch._foreach_copy_([to for to, _ in pairs], [read for _, read in pairs], non_blocking=True)
+        self._others.start()
 
 
 def _has_memory(it: torch.Tensor) -> bool:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import logging
+import os
 import weakref
 from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Any, TypeAlias
@@ -16,6 +17,7 @@ from reshard._torch.device.workspace import is_switched_on, workspace_on
 from reshard._torch.tensors.dtypes import dtype_of
 
 from .attributes import lessons_of
+from .caches import Caches
 from .code import LoadCode
 from .map import Diverged, Map, Values, listed
 from .noise import Noise, nbytes
@@ -31,6 +33,13 @@ Load: TypeAlias = Callable[[Callable[[str], torch.Tensor]], None]
 FIXED_BYTES = 1 << 16
 #: That one value.
 EVEN_NOISE = 1.2109375
+#: With `0`, each update runs the engine's own load.
+SWITCH = "RESHARD_MAPS"
+
+
+def may_learn(model: torch.nn.Module) -> bool:
+    """It is false for good once a map of this model has failed, in its check or in an update."""
+    return os.environ.get(SWITCH) != "0" and lessons_of(model).failure is None
 
 
 def learn(
@@ -39,6 +48,7 @@ def learn(
     buffers: Sequence[Shard],
     load: Load,
     code: LoadCode,
+    caches: Caches,
     restore: Callable[[], None],
     log: logging.Logger,
     *,
@@ -75,11 +85,12 @@ def learn(
 
         return _checked(model, code, info, make, restore if ahead is None else lambda: None, of_all_ranks)
 
-    if ahead is not None:
-        made, reason = _learn_ahead(ahead, load, code, attempt, of_all_ranks)
-    else:
-        given = by_tensor(info, buffers)
-        made, reason = attempt(lambda name: given.get(name, ()), lambda: None)
+    with caches.dropped():
+        if ahead is not None:
+            made, reason = _learn_ahead(ahead, load, code, attempt, of_all_ranks)
+        else:
+            given = by_tensor(info, buffers)
+            made, reason = attempt(lambda name: given.get(name, ()), lambda: None)
     if made is not None:
         made.renewed.settle()
         _describe(made, log)
@@ -88,6 +99,7 @@ def learn(
             "reshard takes the first version through buffers, since the engine's load needs that: %s", reason
         )
     else:
+        lessons_of(model).failure = reason
         log.warning(_FALLS_BACK, reason)
     return made
 
@@ -166,8 +178,8 @@ def _reference(model: torch.nn.Module, code: LoadCode) -> tuple[dict[str, object
     """The state after the engine's own load, and why no map could be checked against that, if so."""
     if code.foreign:
         return {}, f"it runs the code of {listed(code.foreign)}, which may keep state outside the model"
-    if reset := lessons_of(model).reset:
-        return {}, f"it resets {listed(reset)}, which the engine makes as it serves"
+    if failure := lessons_of(model).failure:
+        return {}, failure
     try:
         return _state(model), None
     except Exception as error:

@@ -17,8 +17,9 @@ from reshard._torch.device.workspace import Workspace
 from reshard._torch.tensors.dtypes import dtype_of
 
 from .. import progress
+from ..uploads import Uploads
 from .attributes import Attributes, lessons_of
-from .constants import Constants, copy_all
+from .constants import Constants
 from .flow import Part, parts_of
 from .reachable import Addresses, Renewed, reachable
 from .replay import Reads, Replay, chains_of
@@ -94,6 +95,8 @@ class Map:
         for part in parts_of(tape, forms, {at: it.nbytes() for at, it in self._storages.items()}):
             self._add(tape, part, given, values)
             gaps += [(self._storages[part.memories[memory]], it) for memory, it in part.flow.gaps]
+        self._uploads = Uploads(self._copies)
+        self._copies = self._uploads.plain
         filled = list(tape.filled.within(reached - set(self._storages.values())))
         self._constants = Constants(gaps + filled)
         for name in [it for it in given if it not in self._own] if self._keeps_all else ():
@@ -133,12 +136,15 @@ class Map:
     def why_void(self) -> str | None:
         """Why only the engine's own load is right for this update. That must then be in `replaced`."""
         if self.has_moved():
-            return "the engine has replaced some of its tensors"
-        if taken := self.renewed.taken():
-            self._lessons.reset.update(f"whatever refers to {it}" for it in taken)
-            return f"something has come to refer to {listed(taken)}, which the engine's load replaces"
+            return self._fail("the engine has replaced some of its tensors")
+        if taken := listed(self.renewed.taken()):
+            return self._fail(f"something has come to refer to {taken}, which the engine's load replaces")
         changed = self._attributes.changed()
         return f"the model has another {listed(changed)} than its map has seen" if changed else None
+
+    def end(self, error: Diverged) -> str:
+        """For a version that has diverged, as the next ones may. Return the reason."""
+        return self._fail(str(error))
 
     def replaced(self) -> contextlib.AbstractContextManager[None]:
         """The block has the engine's own load in its place, from which a later map can learn."""
@@ -152,7 +158,7 @@ class Map:
         If it raises `Diverged`, the shards still have the version, and the model doesn't.
         """
         self._constants.write()
-        copy_all(self._copies)
+        self._uploads.start()
         diverged = {it for it in self._fixed if not self._is_as_recorded(it)}
         for replay in self._replays:
             progress.note()
@@ -168,6 +174,10 @@ class Map:
         own = by_tensor(self._info, self.shards)
         for name, given in by_tensor(self._info, buffers).items():
             fill(given, own.get(name, ()))
+
+    def _fail(self, reason: str) -> str:
+        self._lessons.failure = reason
+        return reason
 
     def _add(self, tape: Tape, part: Part, buffers: dict[str, list[Shard]], values: Values) -> None:
         @functools.cache

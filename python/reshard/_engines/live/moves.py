@@ -20,6 +20,8 @@ from .strided import Copy, Dim, between, copy_of, digits_of, strides_of
 COPIES = {"clone", "_to_copy", "to", "contiguous", "reshape", "flatten"}
 #: An operation that amounts to more copies than this is replayed as it is.
 MAX_COPIES = 1024
+#: So is a reversal of a longer axis.
+MAX_FLIPPED = 8
 
 #: The copies to an operation's only result, each with the argument that it reads.
 Moves: TypeAlias = list[tuple[torch.Tensor, Copy]]
@@ -108,6 +110,15 @@ def _picked(function: Any, args: Sequence[Any], kwargs: Mapping[str, Any], to: t
     return [(read, copy_of(first + table[at] * along, place + at * onto, dims)) for at in starts]
 
 
+def _flipped(_function: Any, args: Sequence[Any], _kwargs: Any, to: torch.Tensor) -> Moves:
+    """Kernels swap the halves of a fused matrix so. No stride may be negative, so each part is a copy."""
+    read, axes = args
+    if len(axes) != 1 or not read.ndim or read.shape[axes[0]] > MAX_FLIPPED:
+        raise Computes("it reverses too many parts")
+    parts = zip(read.unbind(axes[0]), reversed(to.unbind(axes[0])), strict=True)
+    return [(read, copy) for it in parts for _, copy in _onto(*it)]
+
+
 @functools.lru_cache(CACHED_AXES)
 def _rising(table: tuple[int, ...]) -> tuple[list[int], list[Dim]] | None:
     """A table's rising digits, and where they start. No stride may be negative, so the others are counted."""
@@ -160,6 +171,7 @@ def _probed(
 _RULES: dict[str, Callable[[Any, Sequence[Any], Mapping[str, Any], torch.Tensor], Moves]] = {
     "copy_": lambda _function, args, _kwargs, to: _onto(args[1], to),
     "constant_pad_nd": _padded,
+    "flip": _flipped,
     "prepack_moe_weight": _repacked,
     **dict.fromkeys(COPIES, _copied),
     **dict.fromkeys(("cat", "stack"), _traced),

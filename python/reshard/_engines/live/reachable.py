@@ -4,10 +4,8 @@ from __future__ import annotations
 
 import functools
 import itertools
-import logging
 import operator
 import sys
-import types
 import weakref
 from collections.abc import Collection, Iterable, Iterator
 from typing import Any, NamedTuple
@@ -20,22 +18,15 @@ from reshard import _native
 from reshard._torch.tensors.values import memory_of
 
 from .. import progress
+from .holders import PASSED_OVER, Walk, items_of, path_of
 from .tape import leaves
 
-#: How many attributes, items or closures away from a module a tensor may be.
-DEPTH = 6
-#: The engines' own attributes that change as they serve, and that have nothing of the weights. An engine may
-#: unmap its cache for an update.
-PASSED_OVER = {"kv_cache", "lora_manager", "punica_wrapper", "online_quantization_time", "_reshard_bias"}
-PASSED_OVER |= {"_forward_method", "attn_boundary", "ffn_boundary"}
 #: A digest takes so much of a tensor at a time.
 CHUNK_BYTES = 1 << 21
 #: On the host it takes a tensor as rows of so many words, on up to so many threads.
 ROW_WORDS, THREADS = 1024, 4
 
 _ITEM: Any = operator.getitem
-PLAIN = (str, int, float, types.NoneType)
-_OPAQUE = (torch.nn.Module, type, types.ModuleType, logging.Logger, *PLAIN)
 
 
 class Found(NamedTuple):
@@ -47,13 +38,11 @@ class Found(NamedTuple):
 
 
 def reachable(model: torch.nn.Module) -> list[Found]:
-    caches = [vars(module).get("kv_cache") for module in model.modules()]
     with torch._C.DisableTorchFunction():
-        # A layer may keep a view of its cache under any name.
-        unread = {it.untyped_storage() for it in leaves(caches, torch.Tensor)}
+        unread = kv_storages(model)
         return [
             Found(path_of(path, key), it, holder, key)
-            for path, holder in holders(model)
+            for path, holder, _ in Walk(model).holders
             for key, it in items_of(holder)
             if isinstance(it, torch.Tensor) and key not in PASSED_OVER and it.numel() and not it.is_meta
             if it.layout is not torch.strided or it.untyped_storage() not in unread
@@ -64,31 +53,16 @@ def numbers(model: torch.nn.Module) -> dict[str, str]:
     """All that it can reach, by their paths."""
     return {
         path_of(path, key): repr(it)
-        for path, holder in holders(model)
+        for path, holder, _ in Walk(model).holders
         for key, it in items_of(holder)
         if isinstance(it, int | float) and key not in PASSED_OVER and not isinstance(holder, set)
     }
 
 
-def holders(model: torch.nn.Module) -> list[tuple[str, Any]]:
-    """Each table, list or set of what a model can reach, with its path."""
-    found: list[tuple[str, Any]] = []
-    # It keeps what it has seen, so that no id is used again.
-    seen: dict[int, Any] = {}
-    for name, module in model.named_modules():
-        _walk(name, vars(module), DEPTH, seen, found)
-    return found
-
-
-def items_of(holder: Any) -> list[tuple[Any, Any]]:
-    if isinstance(holder, set):
-        return [(it, it) for it in holder]
-    return list(holder.items() if isinstance(holder, dict) else enumerate(holder))
-
-
-def path_of(path: str, key: Any) -> str:
-    module, _, last = path.rpartition(".")
-    return f"{module if last in ('_parameters', '_buffers') else path}.{key}".removeprefix(".")
+def kv_storages(model: torch.nn.Module) -> set[torch.UntypedStorage]:
+    """A layer may keep a view of its cache under any name."""
+    caches = [vars(module).get("kv_cache") for module in model.modules()]
+    return {it.untyped_storage() for it in leaves(caches, torch.Tensor)}
 
 
 def digests(found: Iterable[Found]) -> dict[str, int]:
@@ -149,45 +123,6 @@ class Renewed:
     def _now(self) -> list[int]:
         strong, weak = map(sys.getrefcount, self._tensors), map(weakref.getweakrefcount, self._tensors)
         return list(map(operator.add, strong, weak))
-
-
-def _walk(path: str, holder: Any, depth: int, seen: dict[int, Any], found: list[tuple[str, Any]]) -> None:
-    found.append((path, holder))
-    for key, it in items_of(holder) if holder and depth > 1 and not isinstance(holder, set) else ():
-        if isinstance(it, _OPAQUE) or key in PASSED_OVER or id(it) in seen:
-            continue
-        if (inner := _contents(it)) is not None:
-            seen[id(it)] = it
-            _walk(path_of(path, key), inner, depth - 1, seen, found)
-
-
-def _contents(it: Any) -> Any:
-    if isinstance(it, dict | list | tuple | set):
-        return it
-    if isinstance(it, functools.partial):
-        return it.func, it.args, it.keywords
-    if isinstance(it, types.MethodType):
-        return (it.__self__,)
-    if isinstance(it, types.FunctionType):
-        return _Closure(it.__closure__) if it.__closure__ else None
-    own = getattr(it, "__dict__", None)
-    return own if isinstance(own, dict) else None
-
-
-class _Closure:
-    """A list of what its variables have at any time."""
-
-    def __init__(self, cells: tuple[types.CellType, ...]) -> None:
-        self._cells = cells
-
-    def __len__(self) -> int:
-        return len(self._cells)
-
-    def __getitem__(self, at: int) -> Any:
-        try:
-            return self._cells[at].cell_contents
-        except ValueError:
-            return None
 
 
 def _host_sums(it: torch.Tensor) -> list[int]:

@@ -2,9 +2,10 @@
 
 from __future__ import annotations
 
+import contextlib
 import ctypes
 import functools
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 import torch
 
@@ -52,11 +53,24 @@ def refuse_unmapped(tensors: Iterable[torch.Tensor]) -> None:
         _refuse_unmapped(_with_memory(tensors))
 
 
-def ignore_captures() -> None:
-    """Let this thread allocate and wait on a CUDA device while another captures a graph."""
+def ignore_captures(mode: int = CU_STREAM_CAPTURE_MODE_RELAXED) -> int:
+    """Let this thread allocate and wait on a CUDA device while another captures a graph.
+
+    Return the mode that it had.
+    """
+    exchanged = ctypes.c_int(mode)
     if not torch.version.hip:
-        mode = ctypes.c_int(CU_STREAM_CAPTURE_MODE_RELAXED)
-        _driver().cuThreadExchangeStreamCaptureMode(ctypes.byref(mode))
+        _driver().cuThreadExchangeStreamCaptureMode(ctypes.byref(exchanged))
+    return exchanged.value
+
+
+@contextlib.contextmanager
+def captures_ignored() -> Iterator[None]:
+    """The same for a block of a caller's thread."""
+    with contextlib.ExitStack() as stack:
+        if torch.cuda.is_initialized():  # type: ignore[no-untyped-call]
+            stack.callback(ignore_captures, ignore_captures())
+        yield
 
 
 def _refuse_unmapped(tensors: Iterable[torch.Tensor]) -> None:

@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import torch
+
+from .devices import captures_ignored
 
 #: torch rounds pinned allocations up to a power of two, so tensors share blocks of this size.
 BLOCK_BYTES = 1 << 30
@@ -18,12 +20,16 @@ class Mirrors:
     It keeps no reference to those tensors, which would stop offloading from freeing their memory.
     """
 
-    def __init__(self, tensors: Sequence[torch.Tensor]) -> None:
+    def __init__(
+        self, tensors: Sequence[torch.Tensor], note_progress: Callable[[], None] = lambda: None
+    ) -> None:
         self._forms = _forms(tensors)
         self._scratch: dict[torch.device, torch.Tensor] = {}
         # A buffer made in inference mode could not be written outside it.
-        with torch.inference_mode(False):
-            self.buffers = list(map(_viewed_as, _pinned([it.nbytes for it in tensors]), tensors))
+        with torch.inference_mode(False), captures_ignored():
+            self.buffers = list(
+                map(_viewed_as, _pinned([it.nbytes for it in tensors], note_progress), tensors)
+            )
 
     def fit(self, tensors: Sequence[torch.Tensor]) -> bool:
         """Whether these buffers can serve `tensors` too."""
@@ -54,7 +60,7 @@ class Mirrors:
         _copy(copies, tensors)
 
 
-def _pinned(sizes: Sequence[int]) -> list[torch.Tensor]:
+def _pinned(sizes: Sequence[int], note_progress: Callable[[], None]) -> list[torch.Tensor]:
     """Bytes for each size. The largest go first, so all blocks but the last are over half full."""
     sizes = [-(-size // ALIGNMENT_BYTES) * ALIGNMENT_BYTES for size in sizes]
     rooms, left = {}, sum(sizes)
@@ -63,6 +69,7 @@ def _pinned(sizes: Sequence[int]) -> list[torch.Tensor]:
         if (block := next((number for number, it in enumerate(free) if len(it) >= size), None)) is None:
             block, length = len(free), 1 << (max(size, min(left, BLOCK_BYTES)) - 1).bit_length()
             free.append(torch.empty(length, dtype=torch.uint8, device="cpu", pin_memory=True))
+            note_progress()
         rooms[at], free[block], left = free[block][:size], free[block][size:], left - size
     return [rooms[at] for at in range(len(sizes))]
 

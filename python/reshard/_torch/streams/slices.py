@@ -78,10 +78,11 @@ def sliced(reads: Reads, dtype: torch.dtype) -> torch.Tensor:
 
 @contextlib.contextmanager
 def rehearsal(model: torch.nn.Module) -> Iterator[None]:
-    """In the block, loaders write to none of the model's tensors, and may compute with those of `sliced`."""
-    tensors = [(it, it.data) for it in (*model.parameters(), *model.buffers()) if not it.is_meta]
+    """In the block, loaders write to no older memory, and may compute with the tensors of `sliced`."""
+    plain = (it for module in model.modules() for it in vars(module).values() if isinstance(it, torch.Tensor))
+    tensors = [(it, it.data) for it in (*model.parameters(), *model.buffers(), *plain) if not it.is_meta]
     try:
-        with _Guard({it.untyped_storage()._cdata for it, _ in tensors}):
+        with _Guard():
             yield
     finally:
         for tensor, data in tensors:
@@ -132,18 +133,29 @@ class _Sliced(torch.Tensor):
 
 
 class _Guard(TorchDispatchMode):
-    def __init__(self, storages: set[int]) -> None:
+    def __init__(self) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        self._storages = storages
+        self._made: weakref.WeakSet[torch.UntypedStorage] = weakref.WeakSet()
 
     def __torch_dispatch__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs = kwargs or {}
         tensors = [it for it in tree_leaves((args, kwargs)) if isinstance(it, torch.Tensor)]
         is_dry = not any(isinstance(it, _Sliced) for it in tensors) and (
             any(it.is_meta for it in tensors)
-            or any(it.untyped_storage()._cdata in self._storages for it in written_by(function, args, kwargs))
+            or any(it.untyped_storage() not in self._made for it in written_by(function, args, kwargs))
         )
-        return _dry(function, args, kwargs) if is_dry else function(*args, **kwargs)
+        if is_dry:
+            return _dry(function, args, kwargs)
+        result = function(*args, **kwargs)
+        # `torch.tensor` shows what it has made only as the argument of this.
+        given = set() if function is torch.ops.aten.lift_fresh.default else _storages(tensors)
+        self._made.update(_storages(tree_leaves(result)) - given)
+        return result
+
+
+def _storages(values: Iterable[Any]) -> set[torch.UntypedStorage]:
+    tensors = (it for it in values if isinstance(it, torch.Tensor) and not isinstance(it, _Sliced))
+    return {it.untyped_storage() for it in tensors if it.layout is torch.strided}
 
 
 def _dry(function: Any, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
