@@ -396,9 +396,15 @@ class Updates:
         if method not in WRITES:
             return call()
         recomputed = self._settle_requests() if method in LOADS else None
+        # By default vLLM's KV cache takes all of a GPU, and a load may need more than is left.
+        caches = self._core.model_executor.vllm_config.cache_config
+        if lends := recomputed is not None and caches.enable_extensible_kv_cache:
+            self._ask("reshard_lend", True)
         try:
             answers = call()
         finally:
+            if lends:
+                self._ask("reshard_lend", False)
             self._relabel(has_old_caches=recomputed is None)
         return [recomputed or 0] if method == "reshard_apply" else answers
 

@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 from vllm.lora.request import LoRARequest
 from vllm.v1.executor.abstract import Executor
 from vllm.v1.executor.multiproc_executor import MultiprocExecutor
+from vllm.v1.worker.extensible_kv_cache import kv_cache_lent_for_weight_update
 from vllm.v1.worker.gpu_worker import Worker
 
 import reshard
@@ -54,6 +55,7 @@ def extend_worker() -> None:
     Worker.reshard_format = lambda worker: worker.weight_transfer_engine.format()
     Worker.reshard_begin = _begin
     Worker.reshard_advance = _advance
+    Worker.reshard_lend = _lend
     Worker.reshard_label = _label
     Worker.reshard_staging = _staging
     Worker.reshard_dtype = _dtype
@@ -115,7 +117,7 @@ def _resetting(worker: Worker, call: Callable[[], None]) -> None:
 
 
 def _reloading(worker: Worker, call: functools.partial[T]) -> T:
-    with (engine := worker.weight_transfer_engine).caches.dropped():
+    with (engine := worker.weight_transfer_engine).writing.caches.dropped():
         result = _overwriting(worker, call)
     engine.void.clear()
     engine.base.take_from_vllm(is_checkpoint=arguments_of(call)["weights_iterator"] is None)
@@ -194,6 +196,13 @@ def _own(worker: Worker, update_info: Any) -> Any:
 def _advance(worker: Worker) -> bool:
     errand = worker.weight_transfer_engine.errand
     return errand is None or errand.advance(PATIENCE_S)
+
+
+def _lend(worker: Worker, is_empty: bool) -> None:
+    """Whether the KV cache holds nothing to keep, so that a load may have its memory."""
+    engine, cache = worker.weight_transfer_engine, getattr(worker.model_runner, "extensible_kv_cache", None)
+    loan = functools.partial(kv_cache_lent_for_weight_update, reclaimable=True, fail_if_short=False)
+    engine.writing.room = functools.partial(loan, cache if is_empty else None, engine.model)
 
 
 def _label(worker: Worker) -> str | None:

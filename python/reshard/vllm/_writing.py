@@ -29,12 +29,14 @@ class Writing:
         was_disturbed: Whether a map was voided since the last load. An engine that sleeps in each step
             would learn one in vain, so only a load that follows another straight away does.
         caches: Those of the model, and once the engine has warmed up of its drafts too.
+        room: In its block the KV cache's memory is free, if that is empty and the device is short.
     """
 
     def __init__(self, model: torch.nn.Module, config: ModelConfig, device: torch.device) -> None:
         self._model, self._config, self._device = model, config, device
         self.torn = self.was_disturbed = self._has_had_a_map = False
         self.caches = Caches(model)
+        self.room: Callable[[], contextlib.AbstractContextManager[None]] = contextlib.nullcontext
         self._loader: _Loader | None = None
 
     def patch(self, load: Load, follower: Follower | None, version: int, plan: Callable[[], Load]) -> None:
@@ -51,12 +53,13 @@ class Writing:
             try:
                 has_run = self._loader._reshard_has_run
                 if (reason := "other code has loaded weights" if has_run else load.map.why_void()) is None:
-                    return load.map.write()
+                    with self.room() if load.map.computes else contextlib.nullcontext():
+                        return load.map.write()
             except Diverged as error:
                 reason = load.map.end(error)
             logger.warning("reshard runs vLLM's own reload, since %s", reason)
             own, load.map = load.map, None
-            with self.caches.dropped(), own.replaced():
+            with self.room(), self.caches.dropped(), own.replaced():
                 if own.is_in_place:
                     load = plan()
                     own.copy_to(load.shards)

@@ -97,20 +97,16 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         config = self.model_config
         self._settings = Settings(config.hf_config, config.model, config.revision)
         self.base = ServedBase(self.vllm_config)
-        self._writing = Writing(self.model, config, self.device)
+        self.writing = Writing(self.model, config, self.device)
 
     @property
     def torn(self) -> bool:
         """Whether a load has failed halfway, so that the model holds no version."""
-        return self._writing.torn
-
-    @property
-    def caches(self) -> Caches:
-        return self._writing.caches
+        return self.writing.torn
 
     def note_warmed_up(self) -> None:
         """What the models make from now on is in no captured graph."""
-        self._writing.caches = Caches(torch.nn.ModuleList([self.model, *(it.model for it in self.drafts)]))
+        self.writing.caches = Caches(torch.nn.ModuleList([self.model, *(it.model for it in self.drafts)]))
 
     def init_transfer_engine(self, init_info: InitInfo) -> None:
         self._run(self.initialising(init_info))
@@ -154,7 +150,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             self._write(load, self._pending[0])
             self.void.clear()
             _reload.settle_heads_bias(self.model)
-            self._writing.torn, load.proven, self._loaded = False, True, self._pending[0].version
+            self.writing.torn, load.proven, self._loaded = False, True, self._pending[0].version
             self._fingerprint, self.step = fingerprint_of(self._pending[0]), self._pending[0].step
             self.label, init = str(self._loaded), self._connected()[1]
             self.model_name = init.model
@@ -261,7 +257,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         with held or contextlib.nullcontext(), set_current_vllm_config(self.vllm_config):
             if all(of_all_ranks(bool(held and load and load.may_learn and not load.frozen))):
                 assert held is not None and load is not None
-                self._writing.learn(load, held.info, ahead=held)
+                self.writing.learn(load, held.info, ahead=held)
                 self._follow_in_place(load, follower, held.info, is_written=False)
 
     def _joining(self, update: Update) -> Steps[None]:
@@ -339,7 +335,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
 
     def void_map(self) -> None:
         """For before anything else changes the model's memory. The next update runs vLLM's own reload."""
-        self._writing.was_disturbed = True
+        self.writing.was_disturbed = True
         if self._load is not None and self._load.is_in_place:
             self._drop_in_place()
         elif self._load is not None:
@@ -467,8 +463,9 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             return self._plan(info, known)
 
         if load.map is not None:
-            return self._writing.patch(load, follower, info.version, plan)
-        self._writing.reload(load, info, self._streamed, self.void)
+            return self.writing.patch(load, follower, info.version, plan)
+        with self.writing.room():
+            self.writing.reload(load, info, self._streamed, self.void)
         self._follow_in_place(load, follower, info, is_written=True)
 
     def _follow_in_place(

@@ -116,6 +116,21 @@ def cache(rank: int) -> bool:
     return torch.equal(vars(now.engine.model).setdefault("twice", norm * 2), norm * 2)
 
 
+def lend_a_full_devices_cache(rank: int) -> None:
+    """As the core has a worker do. vLLM's own loan runs, on a stand-in for the cache."""
+    now.cache = mock.Mock(torch_memory_limit=None)
+    mock.patch("vllm.v1.worker.extensible_kv_cache.current_platform", free_device_memory=lambda: 0).start()
+    for name in ("memory_reserved", "memory_allocated", "empty_cache"):
+        mock.patch.object(torch.accelerator, name, return_value=0).start()
+    runner = SimpleNamespace(extensible_kv_cache=now.cache)
+    _worker._lend(SimpleNamespace(weight_transfer_engine=now.engine, model_runner=runner), True)
+
+
+def loans(rank: int) -> int:
+    assert now.cache.release_physical.call_count == now.cache.recommit.call_count
+    return now.cache.recommit.call_count
+
+
 def set_a_flag(rank: int, *ranks: int) -> None:
     if rank in ranks:
         now.engine.model.has_served = True

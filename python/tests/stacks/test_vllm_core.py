@@ -33,6 +33,18 @@ def test_a_load_that_would_keep_old_caches_is_refused(resets, refusal):
     assert (len(loads), core._weight_version) == ((0, "1") if refusal else (1, "2"))
 
 
+@pytest.mark.parametrize("running", ["recompute", "keep"])
+def test_only_a_kv_cache_that_a_load_has_emptied_is_lent_to_it(running):
+    core = mock.Mock(EngineCoreProc, model_executor=mock.Mock(), _weight_version="1")
+    core.scheduler, calls = mock.Mock(get_kv_connector=lambda: None, running=[]), []
+    core.model_executor.collective_rpc = lambda method, args: calls.append((method, *args)) or ["2"]
+    (updates := Updates(core))._running = running
+    with mock.patch("reshard.vllm._running.keep", return_value=None):
+        updates._make("finish_weight_update", lambda: calls.append("load"))
+    lent = [("reshard_lend", True), "load", ("reshard_lend", False)]
+    assert calls[:-1] == (["load"] if running == "keep" else lent)
+
+
 def test_finishing_waits_for_a_preempted_request_and_starts_no_other():
     scheduler = object.__new__(Scheduler)
     new, preempted = (

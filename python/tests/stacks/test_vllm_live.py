@@ -252,6 +252,20 @@ def test_a_trainer_is_told_of_an_update_that_has_ended_the_map(ranks, following,
     assert ways(ranks) == ["reload"] * 2 and told == [(model, version)] * 2
 
 
+@pytest.mark.parametrize(("family", "computes"), [(llama, False), (falcon_h1, True)])
+def test_a_reload_and_a_replay_borrow_the_kv_cache_and_plain_copies_do_not(
+    ranks, following, family, computes
+):
+    step = following(family(0), on_gpu=True)
+    ranks.run(live_rank.lend_a_full_devices_cache)
+    step(compares=False)
+    assert ranks.run(live_rank.loans) == [computes] * 2
+    ranks.run(live_rank.set_a_flag, 0, 1)
+    for count in (1, 2):
+        step(compares=False)
+        assert ranks.run(live_rank.loans) == [computes + count] * 2
+
+
 def test_a_sleep_within_an_update_ends_it(ranks, following):
     step = following(llama(0))
     ranks.run(rank.receive, step.publish())

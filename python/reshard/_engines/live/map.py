@@ -120,6 +120,11 @@ class Map:
         if lost := [at for at, it in self._unreached.items() if it not in own]:
             raise Unfollowable(f"it keeps what it has made of {listed(_sources(tape, lost))} out of reach")
 
+    @property
+    def computes(self) -> bool:
+        """Whether `write` needs as much of the device's memory as the engine's own load may."""
+        return bool(self._replays)
+
     def shards_and(self, others: Iterable[Shard]) -> list[Shard]:
         """For a reader that also fills others, which are where the shards are."""
         return Views([*self.shards, *others], self._workspace)
