@@ -25,7 +25,7 @@ But a save writes the config, the shards in turn, and the index. So an import re
 shards, the index, and then the first shards and the config if there is one. Tools that go by the alphabet write the config before the
 index. A copy in random order, or an edit by hand, can give that order too, and `--ignore-times` is for those.
 
-Refusing the same order in a bucket, by the objects' times, was built. It [refused sound uploads](sound-upload-with-a-later-config-is-refused.md), also after a second fix, and was undone.
+Refusing the same order in a bucket, by the objects' times, was built. It [refused sound uploads](sound-upload-with-a-later-config-is-refused.md), also after a second fix, and was undone. It is back in its plain form, since a refusal that names `--ignore-times` costs less than a mixed model. A bucket's times are whole seconds, so there a config of the index's own second counts as older.
 
 **What stays open.** An import also [sees an unfinished upload in parts](import-mixes-shards-of-a-running-copy.md). In each remaining
 case, a sound checkpoint can have the very same names, bytes and times, so any rule is wrong for one of the two:
@@ -33,7 +33,7 @@ case, a sound checkpoint can have the very same names, bytes and times, so any r
 | The mixture | The sound checkpoint that looks the same |
 |---|---|
 | A half-saved folder, copied without its times | A model that has just those weights, as after training only the first shard's layers |
-| An upload that has replaced the first shard and has no other begun, or a saver with another order that has stopped | `aws s3 sync` of such a model, which skips the unchanged files, or a slow upload in another order |
+| An upload that has replaced the first shard but not the config, or a saver with another order that has stopped | `aws s3 sync` of such a model, which skips the unchanged files, or a slow upload in another order |
 
 The first row was checked with `save_pretrained`: the mixture and the sound save had the same files, byte for byte. safetensors has no mark of the save that wrote a shard. The index has only names and a total size, which two steps share.
 A single PUT that is under way shows nowhere, and nor do parts to a caller who may not list them.
@@ -41,11 +41,11 @@ A single PUT that is under way shows nowhere, and nor do parts to a caller who m
 ## Test
 
 `a_shard_that_another_replaces_by_name_is_refused` and `a_save_that_has_stopped_half_way_is_refused_and_a_download_is_not`
-in `crates/cli/tests/import_faults.rs`. `python/tests/test_half_saved.py` is expected to fail.
+in `import_faults.rs`, and `an_upload_that_has_paused_between_two_shards_is_refused` in `remote/bucket.rs`. `python/tests/test_half_saved.py` is expected to fail.
 
 ## Cost
 
-An import of shards that were written a moment ago may wait up to 5 s. A sound folder may need `--ignore-times`.
+An import of shards that were written a moment ago may wait up to 5 s. A sound folder or prefix may need `--ignore-times`.
 
 ## Since then
 

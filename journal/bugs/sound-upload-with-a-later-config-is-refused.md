@@ -23,4 +23,4 @@ None is new. The testers' scripts import their sound prefixes again.
 
 ## Cost
 
-An upload that stops between two shards passes, as the known issues say.
+An upload that stopped between two shards then passed, so the rule has since come back, and such a prefix needs `--ignore-times`.

@@ -61,6 +61,7 @@ def test_an_imported_folder_comes_back_and_loads(store, model, tmp_path, family)
     assert sorted(shown["files"]) == sorted(small) and len(shown["tensors"]) == len(held.info.tensors)
     assert len(succeeds("export", model, out)["files"]) == len(small) + 2
     exported = contents(out)
+    assert json.loads(exported.pop(".exported-checksums.json")).keys() == {*small, WHOLE}
     assert json.loads(exported.pop(".exported-files.json")) == sorted(small)
     assert {name: data for name, data in exported.items() if name not in (WHOLE, INDEX)} == small
     assert torch.equal(logits(load(out)), logits(original))
@@ -170,7 +171,7 @@ def test_a_config_no_longer_names_the_file_that_was_imported(store, model, tmp_p
     )
     succeeds("import", model, tmp_path)
     (tmp_path / "tuned.safetensors").unlink()
-    succeeds("export", model, tmp_path)
+    succeeds("export", model, tmp_path, "--replace-config")
     assert_same(load(tmp_path).state_dict(), original.state_dict())
 
 

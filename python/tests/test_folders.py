@@ -18,6 +18,7 @@ from transformers import LlamaConfig, LlamaForCausalLM
 
 import reshard
 
+RECEIPT = ".exported-checksums.json"
 SEEDS = range(*map(int, os.environ.get("RESHARD_FOLDER_SEEDS", "0:30").split(":")))
 WHOLE, INDEX = "model.safetensors", "model.safetensors.index.json"
 SIZES = {"hidden_size": 8, "intermediate_size": 8, "num_hidden_layers": 1, "num_attention_heads": 2}
@@ -105,7 +106,8 @@ def export_other(folder, rng):
     name = f"other-{rng.getrandbits(64):x}-{os.getpid()}"
     with reshard.connect() as store:
         publish(store, name, state)
-    assert command("export", name, folder, "--shard-size", rng.choice([600, 10**6])).returncode in (0, 2)
+    size = rng.choice([600, 10**6])
+    assert command("export", name, folder, "--overwrite", "--shard-size", size).returncode in (0, 2)
 
 
 SAVES = [save_whole, save_shards, save_shards, override_tensors, save_variant, save_pickle]
@@ -183,10 +185,13 @@ def test_transformers_loads_what_was_exported(store, model, tmp_path, seed):
     configured = json.loads(before["config.json"]).get("transformers_weights")
     shard_size = rng.choice([600, 1500, 10**6])
     is_whole = shard_size == 10**6
-    ran = command("export", model, folder, "--shard-size", shard_size, "--json")
+    export = "export", model, folder, "--shard-size", shard_size, "--json"
+    if RECEIPT not in before and before.keys() & {WHOLE, *indexed}:
+        assert command(*export).returncode == 2 and contents(folder) == before
+    ran = command(*export, "--overwrite")
 
     obstacles = {
-        WHOLE: not is_whole and WHOLE in before and WHOLE not in indexed,
+        "consolidated.safetensors": "consolidated.safetensors" in before,
         "config.json": configured not in (None, INDEX, WHOLE if is_whole else INDEX),
     }
     if any(obstacles.values()):
@@ -196,8 +201,10 @@ def test_transformers_loads_what_was_exported(store, model, tmp_path, seed):
     assert ran.returncode == 0, ran
     assert_same(from_pretrained(folder), state)
     written = {Path(file).name for file in json.loads(ran.stdout)["files"]}
-    others = {name: data for name, data in contents(folder).items() if name not in written}
-    assert others == {name: data for name, data in before.items() if name not in written | indexed}
+    others = {name: data for name, data in contents(folder).items() if name not in {*written, RECEIPT}}
+    assert others == {
+        name: it for name, it in before.items() if name not in {*written, *indexed, WHOLE, RECEIPT}
+    }
     for name in written - {INDEX}:
         with safe_open(folder / name, "pt") as file:
             assert file.metadata() == {"format": "pt"}
@@ -246,8 +253,9 @@ def test_transformers_refuses_an_unfinished_export_though_an_old_pickle_is_there
     save_shards(folder, rng)
     save_pickle(folder, rng)
     publish(store, model, new_model(rng).state_dict())
-    kill = ["strace", "-o", tmp_path / "trace", "--inject=/^rename:signal=KILL:when=3"]
-    subprocess.run([*kill, sys.executable, "-Bm", "reshard", "export", model, folder, "--shard-size", "600"])
+    kill = ["strace", "-o", tmp_path / "trace", "--inject=/^rename:signal=KILL:when=4"]
+    export = "export", model, folder, "--overwrite", "--shard-size", "600"
+    subprocess.run([*kill, sys.executable, "-Bm", "reshard", *export])
     with pytest.raises(OSError, match="unfinished"):
         LlamaForCausalLM.from_pretrained(folder)
 

@@ -380,7 +380,11 @@ def test_an_export_without_weights_waits_for_the_small_files(store, model, tmp_p
         with store.writer(model, [config, reshard.Shard("w", np.zeros(SIZE))]) as writer:
             writer.publish(pin="live").wait()
     assert "has no small files" in refusal and waiting.returncode == 0
-    assert {it.name for it in tmp_path.iterdir()} == {"config.json", ".exported-files.json"}
+    assert {it.name for it in tmp_path.iterdir()} == {
+        "config.json",
+        ".exported-checksums.json",
+        ".exported-files.json",
+    }
     assert (tmp_path / "config.json").read_text() == "{}"
     (tmp_path / "model.safetensors").touch()
     assert "a folder without weights" in subprocess.run(export, capture_output=True, text=True).stderr

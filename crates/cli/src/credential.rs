@@ -76,15 +76,15 @@ async fn issue(
     let store = client.connect().await?;
     let url = store.url().issue_for(role, scope.clone())?;
     // A bad path must change no quota, and no credential may appear without its quota.
-    let draft = out.map(|path| files::draft_private(path, &url.reveal())).transpose()?;
+    let draft = out.map(|path| files::PrivateLine::prepare(path, &url.reveal())).transpose()?;
     if let Some(size) = quota {
         store.set_quota(scope, Some(size.as_u64()), client.timeout()).await?;
     }
     let id = output::id(url.credential_id());
     let mut json = json!({ "id": id, "role": role.to_string(), "models": url.scope().patterns() });
     let limit = if url.scope().is_limited() { format!(" for {}", url.scope()) } else { String::new() };
-    if let Some(path) = out {
-        files::Draft::commit(draft)?;
+    if let Some((path, draft)) = out.zip(draft) {
+        draft.commit()?;
         json["url_file"] = json!(path.to_string_lossy());
         client.format.announce(json, || format!("Wrote {role} credential {id}{limit} to {path:?}."))
     } else {

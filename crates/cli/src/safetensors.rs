@@ -60,6 +60,9 @@ pub struct ExportArgs {
     /// Replace a checkpoint that has another config; nothing may be loading the folder meanwhile
     #[arg(long)]
     replace_config: bool,
+    /// Replace weights and small files that no export's receipt names, such as your own checkpoint
+    #[arg(long)]
+    overwrite: bool,
     /// Leave all weights in FP8, for an engine that will take the model's versions. Other loaders may misread those
     #[arg(long)]
     as_stored: bool,
@@ -113,9 +116,19 @@ pub async fn import(
 }
 
 pub async fn export(args: ExportArgs) -> Result<()> {
-    let ExportArgs { model, path, version, shard_size, no_weights, replace_config, as_stored, client } = args;
+    let ExportArgs {
+        model,
+        path,
+        version,
+        shard_size,
+        no_weights,
+        replace_config,
+        overwrite,
+        as_stored,
+        client,
+    } = args;
     let shard_bytes = shard_size.map(|size| size.as_u64());
-    let options = ExportOptions { shard_bytes, no_weights, replace_config, as_stored };
+    let options = ExportOptions { shard_bytes, no_weights, replace_config, overwrite, as_stored };
     let export = Export::open(&path.0, options, caller(&client, "exporting")).await?;
     let (store, path) = (client.connect().await?, export.path().to_owned());
     let held = export.hold(&store, &model, version).await?;

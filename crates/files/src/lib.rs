@@ -5,13 +5,13 @@
 mod draft;
 
 use std::{
-    fs::{self, DirBuilder, File},
-    io::{self, Read},
+    fs::{self, DirBuilder, File, Permissions},
+    io::{self, Read, Write},
     os::unix::{
         ffi::OsStrExt,
-        fs::{DirBuilderExt, MetadataExt},
+        fs::{DirBuilderExt, MetadataExt, PermissionsExt},
     },
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 pub use draft::{Draft, sync_folder};
@@ -80,16 +80,74 @@ pub fn decode_text(path: &Path, bytes: Option<Vec<u8>>) -> Result<String> {
 
 /// Writes one line, which only this user can read.
 pub fn write_private(path: &Path, line: &str) -> Result<()> {
-    Draft::commit([draft_private(path, line)?])
+    PrivateLine::prepare(path, line)?.commit()
 }
 
-/// [`write_private`], up to the step that gives the file its name.
-pub fn draft_private(path: &Path, line: &str) -> Result<Draft> {
-    if path.is_dir()
-        || !path.file_name().is_some_and(|name| path.as_os_str().as_bytes().ends_with(name.as_bytes()))
-    {
-        return Err(path_error("write", path, io::ErrorKind::IsADirectory.into()));
+/// [`write_private`], up to the step after which others can see the line.
+pub enum PrivateLine {
+    /// For a regular file, which is replaced whole.
+    Draft(Draft),
+    /// A device, a pipe or a link is written into, and stays what it is.
+    Open(File, PathBuf, String),
+}
+
+impl PrivateLine {
+    /// Finds what is wrong with the path, and changes nothing.
+    pub fn prepare(path: &Path, line: &str) -> Result<Self> {
+        let cannot_write = |error| path_error("write", path, error);
+        if path.is_dir()
+            || !path.file_name().is_some_and(|name| path.as_os_str().as_bytes().ends_with(name.as_bytes()))
+        {
+            return Err(cannot_write(io::ErrorKind::IsADirectory.into()));
+        }
+        let line = format!("{line}\n");
+        if path.try_exists().map_err(cannot_write)? && (path.is_symlink() || !path.is_file()) {
+            let file = File::options().write(true).open(path).map_err(cannot_write)?;
+            return Ok(Self::Open(file, path.to_owned(), line));
+        }
+        Draft::with_bytes(path, PRIVATE, line.as_bytes()).map(Self::Draft)
     }
-    path.try_exists().map_err(|error| path_error("write", path, error))?;
-    Draft::with_bytes(path, PRIVATE, format!("{line}\n").as_bytes())
+
+    /// Writes the line.
+    pub fn commit(self) -> Result<()> {
+        let write = |mut file: File, line: String| {
+            let is_regular = file.metadata()?.is_file();
+            if is_regular {
+                file.set_permissions(Permissions::from_mode(PRIVATE))?;
+                file.set_len(0)?;
+            }
+            file.write_all(line.as_bytes())?;
+            if is_regular { file.sync_all() } else { Ok(()) }
+        };
+        match self {
+            Self::Draft(draft) => Draft::commit([draft]),
+            Self::Open(file, path, line) => {
+                write(file, line).map_err(|error| path_error("write", &path, error))
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::{FileTypeExt, symlink};
+
+    use super::*;
+
+    #[test]
+    fn a_pipe_and_a_link_are_written_into_and_stay() {
+        let folder = tempfile::tempdir().unwrap();
+        let [pipe, link, linked] = ["pipe", "link", "linked"].map(|name| folder.path().join(name));
+        rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, PRIVATE.into()).unwrap();
+        let mut end = File::options().read(true).write(true).open(&pipe).unwrap();
+        fs::write(&linked, "something longer").unwrap();
+        symlink(&linked, &link).unwrap();
+        [&pipe, &link].into_iter().for_each(|path| write_private(path, "new").unwrap());
+
+        assert!(pipe.metadata().unwrap().file_type().is_fifo() && link.is_symlink());
+        let mut line = [0; 4];
+        end.read_exact(&mut line).unwrap();
+        assert_eq!((&line[..], &fs::read(&linked).unwrap()[..]), (&b"new\n"[..], &b"new\n"[..]));
+        assert_eq!(linked.metadata().unwrap().mode() & 0o777, PRIVATE);
+    }
 }

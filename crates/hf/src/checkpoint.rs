@@ -1,7 +1,7 @@
 //! Opens a checkpoint's files, checks them against each other, and picks each tensor's copy.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
     time::{Duration, Instant, SystemTime},
 };
@@ -10,17 +10,18 @@ use futures::future::try_join_all;
 use reshard_base::{Error, Result};
 
 use super::{
-    extras::{Extras, file_in},
+    extras::{Extras, file_in, holds_weights},
     header::{Entry, Metadata},
     index::{self, Index},
     part::Part,
     replace::is_drawn,
-    source::{ADAPTER_CONFIG_FILE, ADAPTER_FILE, CONFIG_FILE, INDEX_FILE, Source, WHOLE_FILE},
+    source::{ADAPTER_CONFIG_FILE, ADAPTER_FILE, CONFIG_FILE, INDEX_FILE, Source, WHOLE_FILE, is_index},
     volume::{OpenFile, Volume},
 };
 
 /// Shards may be of a save or a copy that is under way, until they have stayed this long.
 const SETTLED_AFTER: Duration = Duration::from_secs(5);
+const MAX_SHOWN_FILES: usize = 10;
 
 /// One or more safetensors files, and the one that counts for each tensor.
 pub struct Checkpoint {
@@ -29,7 +30,7 @@ pub struct Checkpoint {
     homes: BTreeMap<String, usize>,
     /// The other files of the folder, if a folder was named.
     pub extras: Extras,
-    /// When its index was written, if it has one on this machine.
+    /// When its index was written, if it has one. The Hub has no times.
     indexed_at: Option<SystemTime>,
     /// The same for the config beside its index.
     configured_at: Option<SystemTime>,
@@ -94,7 +95,35 @@ impl Checkpoint {
             tracing::warn!("leaving out a file: {reason} (files like it: {})", left_out.len());
         }
         warn_of_unused_index(volume, path, &source);
+        if is_folder {
+            checkpoint.warn_of_other_weights(volume, path);
+        }
         Ok(checkpoint)
+    }
+
+    /// A model's own code may load any file, so the user must judge these.
+    fn warn_of_other_weights(&self, volume: &Volume, folder: &Path) {
+        let mut names = Vec::new();
+        for name in volume.visible(folder).unwrap_or_default() {
+            let is_folder = volume.has_folder(&folder.join(&name));
+            let inner = is_folder.then(|| volume.visible(&folder.join(&name)).unwrap_or_default());
+            names.extend(inner.into_iter().flatten().map(|file| format!("{name}/{file}")));
+            names.extend((!is_folder).then_some(name));
+        }
+        let parts = BTreeSet::from_iter(self.parts.iter().map(|part| &part.path));
+        names.retain(|name| {
+            holds_weights(name)
+                && !is_index(name)
+                && !self.extras.has(name)
+                && !parts.contains(&folder.join(name))
+        });
+        if !names.is_empty() {
+            let shown = &names[..names.len().min(MAX_SHOWN_FILES)];
+            tracing::warn!(
+                "the version won't have the weights in {shown:?} (files like them: {})",
+                names.len()
+            );
+        }
     }
 
     fn from_files(volume: &Volume, paths: &[PathBuf]) -> Result<Self> {
@@ -179,11 +208,15 @@ impl Checkpoint {
         let is_new = |part: &Part| part.file.written_at() > self.indexed_at;
         let (new, rest) = self.parts.split_at(self.parts.iter().take_while(|part| is_new(part)).count());
         let (Some(indexed_at), [first, ..], [old, ..]) = (self.indexed_at, new, rest) else { return Ok(()) };
-        if rest.iter().any(is_new) || self.configured_at.is_some_and(|at| at < indexed_at) {
+        // In a bucket's whole seconds, the config of one quick upload has its index's time.
+        let is_local = matches!(first.file, OpenFile::Local(_));
+        let has_old_config =
+            self.configured_at.is_some_and(|at| at < indexed_at || (at == indexed_at && !is_local));
+        if rest.iter().any(is_new) || has_old_config {
             return Ok(());
         }
         Err(Error::conflict(format!(
-            "{:?} is newer than the index and {:?} is older, so a save is under way or has stopped half way; import \
+            "{:?} is newer than the index and {:?} is older, so a save or an upload is under way or has stopped half way; import \
              again once one has ended, or add --ignore-times if the shards belong together",
             first.path, old.path
         )))

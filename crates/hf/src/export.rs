@@ -15,10 +15,11 @@ use crate::{
     extras::{Extras, file_in},
     header::{Entry, Header},
     meta::Kept,
+    receipt::{Receipt, check_exported},
     replace::{Replacement, check_has_no_weights},
     stacks::{self, Stacks},
     target,
-    volume::{Staged, Volume},
+    volume::Volume,
     weights::Weights,
 };
 
@@ -33,6 +34,8 @@ pub struct ExportOptions {
     pub no_weights: bool,
     /// It may replace a checkpoint that has another config.
     pub replace_config: bool,
+    /// It may replace files that no export's receipt names.
+    pub overwrite: bool,
     /// Weights stay in FP8 even if a loader would drop their scales.
     pub as_stored: bool,
 }
@@ -135,9 +138,9 @@ impl Export {
         (caller.progress)(Progress::Total(headers.iter().map(Header::data_bytes).sum()));
         let weights = Weights { held, stacks: Arc::new(stacks), caller: caller.clone() };
         let files = if *is_one_file {
-            to_file(&weights, volume, path, &headers[0]).await?
+            to_file(&weights, volume, path, &headers[0], *options).await?
         } else {
-            to_folder(&weights, volume, path, &headers, extras, options.replace_config).await?
+            to_folder(&weights, volume, path, &headers, extras, *options).await?
         };
         Ok((headers, files))
     }
@@ -152,7 +155,7 @@ impl Export {
                 "version {version} of model {model:?} has no small files; give them to its Publisher as files="
             )));
         }
-        let replacement = Replacement::plan(&self.volume, &self.path, 0, extras, false)?;
+        let replacement = Replacement::plan(&self.volume, &self.path, 0, extras, self.options)?;
         self.volume.prepare(&self.path)?;
         replacement.commit(Vec::new(), &[], &self.caller).await
     }
@@ -197,15 +200,36 @@ fn lay_out(layout: &Layout, stacks: &Stacks, meta: Option<&str>, file_bytes: Opt
     headers
 }
 
-async fn to_file(weights: &Weights, volume: &Volume, path: &Path, header: &Header) -> Result<Vec<PathBuf>> {
+async fn to_file(
+    weights: &Weights,
+    volume: &Volume,
+    path: &Path,
+    header: &Header,
+    options: ExportOptions,
+) -> Result<Vec<PathBuf>> {
+    let folder = files::parent(path);
+    let name = path.file_name().and_then(|name| name.to_str());
+    let name = name.ok_or_else(|| Error::invalid(format!("{path:?} needs a name in UTF-8")))?;
+    let check = || check_exported(volume, folder, [name].into_iter().filter(|_| !options.overwrite));
+    check()?;
     if let Volume::Local = volume {
-        Draft::remove_abandoned(files::parent(path));
+        Draft::remove_abandoned(folder);
     }
     let drafts = weights.stage(volume, &[(path, header)]).await?;
-    drafts.iter().try_for_each(Staged::sync)?;
+    let checksum = drafts[0].checksum()?;
+    drafts[0].sync()?;
+    let _lock = match volume {
+        Volume::Local => Some(volume.lock(folder, weights.caller.bulk_timeout).await?),
+        Volume::Remote(_) => None,
+    };
+    volume.refresh();
+    check()?;
+    let mut receipt = Receipt::of_file(volume, folder, name, checksum)?;
+    let begun = receipt.begin()?;
     weights.caller.stop.last_chance().await;
+    volume.place_and_sync(vec![begun])?;
     volume.place_and_sync(drafts)?;
-    Ok(vec![path.to_owned()])
+    receipt.finish().map(|()| vec![path.to_owned()])
 }
 
 async fn to_folder(
@@ -214,9 +238,9 @@ async fn to_folder(
     folder: &Path,
     headers: &[Header],
     extras: Extras,
-    may_replace_config: bool,
+    options: ExportOptions,
 ) -> Result<Vec<PathBuf>> {
-    let replacement = Replacement::plan(volume, folder, headers.len(), extras, may_replace_config)?;
+    let replacement = Replacement::plan(volume, folder, headers.len(), extras, options)?;
     volume.prepare(folder)?;
     reshard_net::raise_file_limit();
     let paths = replacement.paths();

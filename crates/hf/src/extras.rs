@@ -5,11 +5,11 @@
 use std::{collections::BTreeMap, path::Path, time::Duration};
 
 use bytes::Bytes;
-use reshard_base::{Error, Result};
+use reshard_base::{Context, Error, Result};
 use reshard_client::{DType, Destinations, Held, Shard};
 
 use super::{
-    meta,
+    meta, modules,
     source::{ADAPTER_CONFIG_FILE, CONFIG_FILE, FILE_SUFFIX, WEIGHTS_KEY, is_index},
     volume::{Found, Staged, Volume},
 };
@@ -68,9 +68,23 @@ pub fn file_in(tensor: &str) -> Option<&str> {
 pub struct Extras(BTreeMap<String, Bytes>);
 
 impl Extras {
-    /// Reads the files of a folder, and of the folders directly in it that have no weights. It also returns why
-    /// each file that should have come was left out.
+    /// Reads the files of a folder, of the folders directly in it that have no weights, and of the modules that the model
+    /// can't do without. It also returns why each file that should have come was left out.
     pub fn in_folder(volume: &Volume, folder: &Path) -> Result<(Self, Vec<String>)> {
+        let (mut extras, mut total, mut left_out) = (Self::default(), 0, Vec::new());
+        let room = |extras: &Self, total: u64| match extras.0.len() < MAX_FILES {
+            true => MAX_FILE_BYTES.min(MAX_TOTAL_BYTES - total),
+            false => 0,
+        };
+        for name in modules::files(volume, folder)? {
+            let read = read_if_small(volume, &folder.join(&name), room(&extras, total));
+            if let Some(bytes) =
+                read.context(|| format!("the model needs all that its {} lists", modules::FILE))?
+            {
+                total += bytes.len() as u64;
+                extras.0.insert(name, bytes.into());
+            }
+        }
         let (mut names, mut inner) = (Vec::new(), Vec::new());
         for name in volume.visible(folder)? {
             if !volume.has_folder(&folder.join(&name)) {
@@ -84,11 +98,9 @@ impl Extras {
         }
         // The names that loaders look for come first, so that the limits never cost those.
         names.sort_by_key(|name| !(name.contains("config") || name.contains("token")));
-        let (mut extras, mut total, mut left_out) = (Self::default(), 0, Vec::new());
+        inner.retain(|name| !extras.has(name));
         for name in names.into_iter().chain(inner).filter(|name| !holds_weights(name)) {
-            let path = folder.join(&name);
-            let room = if extras.0.len() < MAX_FILES { MAX_TOTAL_BYTES - total } else { 0 };
-            match read_if_small(volume, &path, room.min(MAX_FILE_BYTES)) {
+            match read_if_small(volume, &folder.join(&name), room(&extras, total)) {
                 Ok(Some(bytes)) if !is_pickle(&bytes) => {
                     total += bytes.len() as u64;
                     extras.0.insert(name, bytes.into());
@@ -105,7 +117,7 @@ impl Extras {
         let (mut files, mut shards) = (Vec::new(), Vec::new());
         for tensor in held.layout().tensors() {
             let Some(name) = file_in(tensor.name) else { continue };
-            let is_ours = name.ends_with(FILE_SUFFIX) || is_index(name);
+            let is_ours = !name.contains('/') && (name.ends_with(FILE_SUFFIX) || is_index(name));
             let (true, false, DType::U8, &[length]) = (is_plain(name), is_ours, tensor.dtype, tensor.shape)
             else {
                 return Err(Error::invalid(format!(
@@ -132,6 +144,10 @@ impl Extras {
         self.0.iter().map(|(name, bytes)| {
             (Shard::whole(format!("{PREFIX}{name}"), DType::U8, &[bytes.len() as u64]), bytes)
         })
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = (&str, &[u8])> {
+        self.0.iter().map(|(name, bytes)| (name.as_str(), &bytes[..]))
     }
 
     pub fn names(&self) -> impl Iterator<Item = &str> {

@@ -20,7 +20,7 @@ pub struct Leftovers {
     /// The files that must go.
     pub stale: BTreeSet<String>,
     /// The new list, unless it is as before.
-    pub list: Option<Staged>,
+    list: Option<Vec<u8>>,
 }
 
 impl Leftovers {
@@ -35,10 +35,14 @@ impl Leftovers {
         let (stale, mut kept): (BTreeSet<_>, BTreeSet<_>) =
             listed.iter().filter(|name| is_plain(name)).cloned().partition(is_superseded);
         kept.extend(extras.names().map(String::from));
-        let text = serde_json::to_vec(&kept).expect("names have an encoding");
-        let list = (kept != listed).then(|| volume.stage(&path, &text)).transpose()?;
-        list.iter().try_for_each(Staged::sync)?;
+        let list = (kept != listed).then(|| serde_json::to_vec(&kept).expect("names have an encoding"));
         Ok(Self { stale, list })
+    }
+
+    /// A synced draft of the new list, if there is one.
+    pub fn draft(&self, volume: &Volume, folder: &Path) -> Result<Option<Staged>> {
+        let list = self.list.as_ref().map(|text| volume.stage(&folder.join(LIST_FILE), text)).transpose()?;
+        list.iter().try_for_each(Staged::sync).map(|()| list)
     }
 }
 

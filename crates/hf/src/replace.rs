@@ -4,7 +4,6 @@
 //! A load is no instant, so no shard ever takes a name that an earlier index had: a loader with that index then
 //! misses a file, however slow it is. The config has a fixed name, so it changes only at the user's word.
 
-mod adapter;
 mod swap;
 
 use std::{
@@ -15,9 +14,11 @@ use std::{
 use reshard_base::{Error, Result};
 
 use super::{
+    ExportOptions,
     extras::{Extras, holds_weights},
     index::{self, Index},
     leftovers::Leftovers,
+    receipt::check_exported,
     source::{
         ADAPTER_CONFIG_FILE, ADAPTER_FILE, ADAPTER_PICKLE_FILE, CONFIG_FILE, FILE_SUFFIX, INDEX_FILE,
         WHOLE_FILE, configured_weights, has_own_loader,
@@ -35,7 +36,7 @@ pub struct Replacement<'a> {
     /// The new files of weights. An export of only the small files has none.
     names: Vec<String>,
     extras: Extras,
-    may_replace_config: bool,
+    options: ExportOptions,
 }
 
 impl<'a> Replacement<'a> {
@@ -45,11 +46,11 @@ impl<'a> Replacement<'a> {
         folder: &'a Path,
         count: usize,
         extras: Extras,
-        may_replace_config: bool,
+        options: ExportOptions,
     ) -> Result<Self> {
         let whole = if extras.are_an_adapters() { ADAPTER_FILE } else { WHOLE_FILE };
         let names = if count == 1 { vec![whole.into()] } else { shard_names("model", count) };
-        let mut replacement = Self { volume, folder, names, extras, may_replace_config };
+        let mut replacement = Self { volume, folder, names, extras, options };
         if let Volume::Remote(remote) = volume {
             replacement.paths().iter().try_for_each(|path| remote.check_name(path))?;
             for name in [INDEX_FILE, WHOLE_FILE, CONFIG_FILE, ADAPTER_FILE, ADAPTER_CONFIG_FILE] {
@@ -111,12 +112,25 @@ impl<'a> Replacement<'a> {
             (false, true) => self.old_adapter()?,
             (false, false) => self.old_model()?,
         };
-        self.check_config(&old)?;
         let mut replaced = self.paths().into_iter().chain(old.iter().map(|name| self.folder.join(name)));
-        match replaced.find(|path| self.volume.is_taken_by_a_folder(path)) {
-            Some(path) => Err(Error::invalid(format!("{path:?} is a folder, so it can't be replaced"))),
-            None => Ok(old),
+        if let Some(path) = replaced.find(|path| self.volume.is_taken_by_a_folder(path)) {
+            return Err(Error::invalid(format!("{path:?} is a folder, so it can't be replaced")));
         }
+        if !self.options.overwrite {
+            self.check_destroys_nothing(&old)?;
+        }
+        self.check_config(&old).map(|()| old)
+    }
+
+    /// Every file that is to be removed, or to get other bytes, must be an export's. An index only lists the others.
+    fn check_destroys_nothing(&self, old: &BTreeSet<String>) -> Result<()> {
+        let Self { volume, folder, extras, .. } = self;
+        let stale = self.leftovers()?.stale;
+        let removed = old.iter().chain(&self.names).chain(&stale).map(String::as_str);
+        let is_allowed =
+            |name| self.options.replace_config && [CONFIG_FILE, ADAPTER_CONFIG_FILE].contains(&name);
+        let changed = extras.names().filter(|name| !is_allowed(*name) && !extras.is_in(volume, folder, name));
+        check_exported(volume, folder, removed.chain(changed))
     }
 
     fn has_weights(&self, old: &BTreeSet<String>) -> bool {
@@ -133,11 +147,13 @@ impl<'a> Replacement<'a> {
                 && !index::is_unfinished(volume, &path)
         };
         match [CONFIG_FILE, ADAPTER_CONFIG_FILE].into_iter().find(differs) {
-            Some(name) if !self.may_replace_config && self.has_weights(old) => Err(Error::conflict(format!(
-                "the version's {name} differs from {:?}, so a running loader could pair that with the new weights; \
+            Some(name) if !self.options.replace_config && self.has_weights(old) => {
+                Err(Error::conflict(format!(
+                    "the version's {name} differs from {:?}, so a running loader could pair that with the new weights; \
                  choose another folder, or add --replace-config if nothing is loading this one",
-                folder.join(name)
-            ))),
+                    folder.join(name)
+                )))
+            }
             _ => Ok(()),
         }
     }
@@ -163,20 +179,14 @@ impl<'a> Replacement<'a> {
     fn old_model(&self) -> Result<BTreeSet<String>> {
         let (folder, paths) = (self.folder, self.paths());
         let whole = folder.join(WHOLE_FILE);
-        // Asked both before and after the index is read, since another export may be adding or removing it.
-        let has_whole = self.volume.has(&whole);
         let lists = [INDEX_FILE, PENDING_FILE].map(|name| Index::read(self.volume, &folder.join(name)));
         let indexed = Vec::from_iter(lists.iter().flatten().flat_map(Index::files));
         let mut old: BTreeSet<String> = (indexed.iter().map(|name| name.trim_start_matches("./").to_owned()))
             .filter(|name| name.ends_with(FILE_SUFFIX) && !name.contains('/'))
             .collect();
-        if has_whole && self.names.len() == 1 {
+        // Loaders would take it in place of the exported files.
+        if self.volume.has(&whole) {
             old.insert(WHOLE_FILE.into());
-        }
-        if has_whole && !old.contains(WHOLE_FILE) && self.volume.has(&whole) {
-            return Err(Error::invalid(format!(
-                "loaders would take {whole:?} in place of the exported files; remove it, or choose another folder"
-            )));
         }
         // A single shard is among the paths too, but it is only a part of the model.
         let is_exported =
@@ -199,17 +209,12 @@ impl<'a> Replacement<'a> {
                 folder.join(name)
             )));
         }
-        let adapter = folder.join(ADAPTER_CONFIG_FILE);
-        // An unfinished export's list is no proof of who wrote these.
-        old.retain(|name| name != ADAPTER_FILE);
-        if !self.volume.has(&folder.join(ADAPTER_PICKLE_FILE)) && adapter::is_exported(self.volume, folder)? {
-            let present = adapter::FILES.into_iter().filter(|name| self.volume.has(&folder.join(name)));
-            old.extend(present.map(String::from));
-        } else if self.volume.has(&adapter) {
-            return Err(Error::invalid(format!(
-                "{adapter:?} tells transformers to load the folder's adapter, which is not as an export left it; \
-                 name the {FILE_SUFFIX} file to write, or choose another folder"
-            )));
+        // With its config there, transformers would load the folder's adapter on top of the exported model.
+        let has = |name: &&str| self.volume.has(&folder.join(name));
+        if has(&ADAPTER_CONFIG_FILE)
+            || check_exported(self.volume, folder, [ADAPTER_FILE].into_iter()).is_ok()
+        {
+            old.extend([ADAPTER_CONFIG_FILE, ADAPTER_FILE].into_iter().filter(has).map(String::from));
         }
         Ok(old)
     }

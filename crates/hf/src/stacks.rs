@@ -40,7 +40,7 @@ struct Note {
     quantization_config: Option<Box<RawValue>>,
 }
 
-/// The note of a version in four bits, which isn't dequantised.
+/// The note of a version that would be misread, and isn't dequantised.
 #[derive(Deserialize)]
 struct Refusal {
     misread: String,
@@ -54,8 +54,8 @@ impl Stacks {
         let Some(file) = extras.get(FILE) else { return Ok(Self::default()) };
         if let Ok(Refusal { misread }) = serde_json::from_slice(file) {
             return Err(Error::invalid(format!(
-                "transformers would lose or misread {misread:?} in this checkpoint of four bits; add --as-stored to \
-                 export it for an engine, or export a plain version"
+                "transformers would lose or misread {misread:?} in this quantised checkpoint, or fail on it; add \
+                 --as-stored to export it for an engine, or export a plain version"
             )));
         }
         let note = serde_json::from_slice::<Note>(file).ok();

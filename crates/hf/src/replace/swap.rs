@@ -10,6 +10,8 @@
 //! 4. The new weights get theirs, after a pause if a loader may have read other small files.
 //! 5. The new index gets its name.
 //!
+//! The [`Receipt`] names the new files before the first step, and only those before the last.
+//!
 //! A bucket's steps are slow, and a request that was repeated may take effect again later. So there the old weights go
 //! last, and no file is deleted that the export then writes. See `journal/exports-to-a-bucket.md`.
 
@@ -17,12 +19,13 @@ use std::{collections::BTreeSet, path::PathBuf, thread, time::Duration};
 
 use reshard_base::{Context, Result, checksum};
 
-use super::{PENDING_FILE, Replacement, adapter, is_drawn};
+use super::{PENDING_FILE, Replacement, is_drawn};
 use crate::{
     Caller, Stop,
     header::Header,
     index,
     leftovers::Leftovers,
+    receipt::Receipt,
     source::{ADAPTER_CONFIG_FILE, ADAPTER_FILE, INDEX_FILE, WHOLE_FILE},
     volume::{Staged, Volume},
 };
@@ -37,51 +40,60 @@ impl Replacement<'_> {
     /// Puts the drafts with these headers in place, with their index and the small files. It returns all paths.
     pub async fn commit(
         mut self,
-        weights: Vec<Staged>,
+        mut weights: Vec<Staged>,
         headers: &[Header],
         caller: &Caller,
     ) -> Result<Vec<PathBuf>> {
+        // Local drafts are read back while the disk takes them.
+        let checksums = weights.iter().map(Staged::checksum).collect::<Result<Vec<_>>>()?;
         weights.iter().try_for_each(Staged::sync)?;
         let extras = self.extras.drafts(self.volume, self.folder)?;
-        let receipt = match (self.extras.get(ADAPTER_CONFIG_FILE), &weights[..]) {
-            (Some(config), [weights]) => {
-                Some(adapter::receipt(self.volume, self.folder, [checksum(config), weights.checksum()?])?)
-            }
-            _ => None,
-        };
         let _lock = self.volume.lock(self.folder, caller.bulk_timeout).await?;
         self.volume.refresh();
         match self.volume {
-            Volume::Local => self.swap_locally(weights, extras, headers, &caller.stop).await?,
+            Volume::Local => {
+                let old = self.old_files()?;
+                if self.avoid_old_names() {
+                    for (staged, name) in weights.iter_mut().zip(&self.names) {
+                        if let Staged::File(draft) = staged {
+                            draft.set_name(name);
+                        }
+                    }
+                }
+                self.swap_locally(old, (weights, extras), headers, self.receipt(checksums)?, &caller.stop)
+                    .await?;
+            }
             Volume::Remote(remote) => {
-                let reused = Vec::from_iter(self.paths().into_iter().filter(|path| !is_drawn(path)));
-                remote.void_earlier_writes(reused, mark().len() as u64)?;
+                let mut receipt = self.receipt(checksums)?;
+                let reused = self.paths().into_iter().filter(|path| !is_drawn(path));
+                remote.void_earlier_writes(
+                    reused.chain([receipt.path.clone()]).collect(),
+                    mark().len() as u64,
+                )?;
                 remote.check_watched()?;
-                self.swap_in_bucket(weights, extras, headers)?;
+                self.swap_in_bucket(weights, extras, headers, &mut receipt)?;
+                receipt.finish().context(|| format!("{:?} has the new version", self.folder))?;
             }
         }
-        if self.has_index() && self.volume.has(&self.folder.join(adapter::RECEIPT_FILE)) {
-            self.remove(&[adapter::RECEIPT_FILE.into()].into())?;
-        }
-        self.volume.place_and_sync(Vec::from_iter(receipt))?;
         Ok(self.paths())
     }
 
+    /// `checksums` are those of the weights.
+    fn receipt(&self, checksums: Vec<u64>) -> Result<Receipt<'_>> {
+        let small = self.extras.files().map(|(name, bytes)| (name.to_owned(), checksum(bytes)));
+        let all = self.names.iter().cloned().zip(checksums).chain(small);
+        Receipt::of_folder(self.volume, self.folder, all.collect(), self.names.clone())
+    }
+
     async fn swap_locally(
-        &mut self,
-        mut weights: Vec<Staged>,
-        mut extras: Vec<Staged>,
+        &self,
+        old: BTreeSet<String>,
+        (weights, mut extras): (Vec<Staged>, Vec<Staged>),
         headers: &[Header],
+        mut receipt: Receipt<'_>,
         stop: &Stop,
     ) -> Result<()> {
-        let (volume, folder, old) = (self.volume, self.folder, self.old_files()?);
-        if self.avoid_old_names() {
-            for (staged, name) in weights.iter_mut().zip(&self.names) {
-                if let Staged::File(draft) = staged {
-                    draft.set_name(name);
-                }
-            }
-        }
+        let (volume, folder) = (self.volume, self.folder);
         let index = self.index_draft(&index::encode(&self.names, headers))?;
         let mut doomed: BTreeSet<String> = old.iter().chain(&self.names).cloned().collect();
         let unfinished = self.index_draft(&index::encode_unfinished(&doomed))?;
@@ -89,6 +101,7 @@ impl Replacement<'_> {
         // A folder that fails to sync should do so while it still has its old checkpoint.
         volume.sync_folder(folder)?;
         let leftovers = self.leftovers()?;
+        let list = leftovers.draft(volume, folder)?;
         let small_files_change = self.changes_small_files(&leftovers);
         if !small_files_change {
             extras.clear();
@@ -98,13 +111,16 @@ impl Replacement<'_> {
         if let ([whole], false) = (&self.names[..], small_files_change) {
             doomed.remove(whole);
         }
+        let begun = receipt.begin()?;
         stop.last_chance().await;
+        volume.place_and_sync(vec![begun])?;
         volume.place(unfinished)?;
         self.while_unloadable(|| {
             volume.sync_folder(folder)?;
             self.remove(&doomed)?;
-            self.place_small_files(leftovers, extras, must_pause)?;
+            self.place_small_files(&leftovers, list, extras, must_pause)?;
             volume.place_and_sync(weights)?;
+            receipt.finish()?;
             volume.place_and_sync(Vec::from_iter(index))
         })
     }
@@ -114,14 +130,17 @@ impl Replacement<'_> {
         mut weights: Vec<Staged>,
         extras: Vec<Staged>,
         headers: &[Header],
+        receipt: &mut Receipt<'_>,
     ) -> Result<()> {
         let (volume, folder, old) = (self.volume, self.folder, self.old_files()?);
         let pending = folder.join(PENDING_FILE);
         let (leftovers, had_weights) = (self.leftovers()?, self.has_weights(&old));
         let small_files_change = self.changes_small_files(&leftovers) || old.contains(ADAPTER_CONFIG_FILE);
         volume.remove([folder.join(PROBE_FILE)].into_iter())?;
+        volume.place([receipt.begin()?])?;
+        let list = leftovers.draft(volume, folder)?;
         if self.names.is_empty() {
-            return self.place_small_files(leftovers, extras, false);
+            return self.place_small_files(&leftovers, list, extras, false);
         }
 
         // Loaders begin with the index, or with an adapter's config.
@@ -143,12 +162,12 @@ impl Replacement<'_> {
             volume.place([volume.stage(&entry, unfinished.as_bytes())?])?;
             self.while_unloadable(|| {
                 self.remove(&outranking)?;
-                self.place_small_files(leftovers, extras, had_weights)?;
+                self.place_small_files(&leftovers, list, extras, had_weights)?;
                 volume.place(weights)?;
                 volume.place(last)
             })?;
         } else {
-            volume.place(leftovers.list)?;
+            volume.place(list)?;
             volume.place(weights)?;
             volume.place(last)?;
             self.while_unloadable(|| self.remove(&outranking))?;
@@ -162,9 +181,15 @@ impl Replacement<'_> {
         steps().context(|| format!("{:?} may not load until an export to it succeeds", self.folder))
     }
 
-    fn place_small_files(&self, leftovers: Leftovers, extras: Vec<Staged>, must_pause: bool) -> Result<()> {
+    fn place_small_files(
+        &self,
+        leftovers: &Leftovers,
+        list: Option<Staged>,
+        extras: Vec<Staged>,
+        must_pause: bool,
+    ) -> Result<()> {
         self.remove(&leftovers.stale)?;
-        self.volume.place_and_sync(Vec::from_iter(leftovers.list))?;
+        self.volume.place_and_sync(Vec::from_iter(list))?;
         self.volume.place_and_sync(extras)?;
         if must_pause {
             thread::sleep(PAUSE_FOR_LOADERS);

@@ -119,9 +119,21 @@ impl OpenFile {
         }
     }
 
-    /// When a local file was last written before it was opened.
+    /// When it was last written before it was opened. An object's time is in whole seconds.
     pub fn written_at(&self) -> Option<SystemTime> {
-        if let Self::Local(file) = self { file.opened.modified().ok() } else { None }
+        if let Self::Local(file) = self { file.opened.modified().ok() } else { self.arrived_at() }
+    }
+
+    /// It changes whenever the bytes do, and no copy to this name can bring it back with other bytes.
+    pub fn stamp(&self) -> Option<String> {
+        match self {
+            Self::Local(file) => {
+                let it = &file.opened;
+                Some(format!("{} {} {}.{:09}", it.len(), it.ino(), it.ctime(), it.ctime_nsec()))
+            }
+            Self::Remote(_, object) => object.tag.as_ref().map(|tag| format!("{} {tag}", object.size)),
+            Self::InMemory(_) => None,
+        }
     }
 }
 

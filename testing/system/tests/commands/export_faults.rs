@@ -17,6 +17,8 @@ use reshard_client::ErrorKind::*;
 use safetensors::Dtype::U8;
 use serde_json::Value;
 
+use crate::safetensors::RECEIPT;
+
 const INDEX: &str = "model.safetensors.index.json";
 /// Files that are no part of any export, some of them named much like those that are.
 const USERS_FILES: [&str; 5] = [
@@ -85,13 +87,16 @@ impl Site {
         assert_eq!(self.version(), Some(version));
     }
 
-    /// The folder's names apart from the user's files, which must be as they were.
+    /// The folder's names apart from the receipt and the user's files, which must be as they were.
     fn names(&self) -> BTreeSet<String> {
         for name in USERS_FILES {
             assert_eq!(fs::read(self.folder.join(name)).unwrap(), b"{}");
         }
         let names = fs::read_dir(&self.folder).unwrap().map(|entry| entry.unwrap().file_name());
-        names.map(|name| name.into_string().unwrap()).filter(|name| !USERS_FILES.contains(&&**name)).collect()
+        names
+            .map(|name| name.into_string().unwrap())
+            .filter(|name| name != RECEIPT && !USERS_FILES.contains(&&**name))
+            .collect()
     }
 
     fn has_litter(&self) -> bool {
@@ -286,7 +291,7 @@ fn ctrl_c_at_any_sync_either_changes_nothing_or_lets_the_export_succeed() {
 fn ctrl_c_while_one_file_is_synced_leaves_the_old_one() {
     let mut site = Site::new();
     site.folder.push("old.safetensors");
-    save(&model(1), &site.folder, None);
+    site.cluster.json(&["export", "m", "out/old.safetensors", "--version", "1"]);
     let mut export = Command::new("strace");
     export.args([
         "-o",

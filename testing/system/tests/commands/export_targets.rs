@@ -55,7 +55,7 @@ fn a_folder_whose_loader_takes_other_weights_is_refused() {
         assert_eq!(fs::read_dir(cluster.home.path(&folder)).unwrap().count(), 1);
     }
     let named = "folder-0/diffusion_pytorch_model.safetensors";
-    cluster.json(&["export", "m", named]);
+    cluster.json(&["export", "m", named, "--overwrite"]);
     assert_eq!(load(&cluster.home.path(named)).0, small_model(1));
 }
 
@@ -81,8 +81,8 @@ fn one_file_replaces_no_index_no_shard_and_nothing_but_weights() {
 
     fs::write(home.path("made-by-mktemp"), "").unwrap();
     save(&small_model(2), &home.path("weights.sft"), None);
-    for path in ["made-by-mktemp", "weights.sft"] {
-        cluster.json(&["export", "m", path]);
+    for (path, options) in [("made-by-mktemp", &[][..]), ("weights.sft", &["--overwrite"])] {
+        cluster.json(&[&["export", "m", path], options].concat());
         assert_eq!(load(&home.path(path)).0, small_model(1));
     }
 }

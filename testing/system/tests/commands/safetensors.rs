@@ -13,6 +13,8 @@ use serde_json::{Value, json};
 
 const INDEX: &str = "model.safetensors.index.json";
 
+pub const RECEIPT: &str = ".exported-checksums.json";
+
 pub fn names_in(folder: &Path) -> Vec<String> {
     let entries = fs::read_dir(folder).unwrap();
     let mut names: Vec<String> =
@@ -91,6 +93,7 @@ fn folders_indexes_and_snapshots_are_all_the_same_model() {
     assert_eq!(load_folder(&home.path("sharded")), model);
     let mut names = names_in(&home.path("sharded"));
     assert_eq!(names.pop().unwrap(), INDEX);
+    assert_eq!(names.remove(0), RECEIPT);
     assert_eq!(names.remove(0), ".exported-files.json");
     assert_eq!(names.remove(0), "config.json");
     assert_eq!(
@@ -110,7 +113,7 @@ fn folders_indexes_and_snapshots_are_all_the_same_model() {
     cluster.json(&["export", "m", "sharded"]);
     assert_eq!(
         names_in(&home.path("sharded")),
-        [".exported-files.json", "config.json", "model.safetensors", INDEX]
+        [RECEIPT, ".exported-files.json", "config.json", "model.safetensors", INDEX]
     );
     assert_eq!(load_folder(&home.path("sharded")), model);
 }
@@ -128,8 +131,8 @@ fn a_folder_never_keeps_an_old_whole_file_beside_new_shards() {
     assert_eq!(names_in(&folder), ["model.safetensors"]);
     assert_eq!(load(&folder.join("model.safetensors")).0, old);
 
-    // Once the folder's index names the file, it is part of the checkpoint that gets replaced.
-    cluster.json(&["export", "m", "folder"]);
+    // Once an export has written the file, it is part of the checkpoint that gets replaced.
+    cluster.json(&["export", "m", "folder", "--overwrite"]);
     cluster.json(&sharded);
     assert!(!folder.join("model.safetensors").exists());
     assert_eq!(load_folder(&folder), new);
@@ -183,11 +186,11 @@ async fn an_export_that_cannot_finish_leaves_the_old_file() {
     }
     eventually("the copies are missed", || cluster.json(&["status"])["health"] == "unreadable");
 
-    let mut export = Process::start(&mut cluster.home.command(&["export", "m", file]));
+    let mut export = Process::start(&mut cluster.home.command(&["export", "m", file, "--overwrite"]));
     eventually("the export has begun", || names_in(&folder).len() == 2);
     assert_eq!(export.stop(Signal::INT).code(), Some(130));
     assert_eq!(names_in(&folder), ["old.safetensors"]);
-    cluster.run(&["export", "m", file, "--timeout", "2"]).fails(Timeout, &["version 1"]);
+    cluster.run(&["export", "m", file, "--overwrite", "--timeout", "2"]).fails(Timeout, &["version 1"]);
     assert_eq!(names_in(&folder), ["old.safetensors"]);
     assert_eq!(load(&cluster.home.path(file)).0, small_model(2));
     eventually("the holds are released", || cluster.json(&["status"])["holds"] == json!([]));

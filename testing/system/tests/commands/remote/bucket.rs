@@ -21,6 +21,7 @@ use crate::common::{
     Cluster, Home, Process, Ran, WAIT, eventually,
     tensors::{cut, load, random_model, save, shards, small_model, sources},
 };
+use crate::safetensors::RECEIPT;
 
 const OUT: &str = "s3://test/runs/out";
 const LOCK: &str = ".reshard-export.lock";
@@ -88,7 +89,7 @@ async fn a_prefix_gets_and_gives_the_same_files_as_a_folder() {
             cluster.json(&[&["export", "source", &format!("{OUT}/"), "--replace-config"], options].concat());
         assert!(exported["files"].as_array().unwrap().contains(&json!(format!("{OUT}/config.json"))));
         let mut objects = Vec::new();
-        for object in bucket.list("").await.unwrap() {
+        for object in bucket.list("").await.unwrap().into_iter().filter(|it| it.key != RECEIPT) {
             objects
                 .push((object.key.clone(), reshard_base::checksum(&bucket.get(&object.key).await.unwrap())));
         }
@@ -106,7 +107,7 @@ async fn a_prefix_gets_and_gives_the_same_files_as_a_folder() {
         );
     }
     cluster.json(&["export", "source", &format!("{OUT}/small"), "--no-weights"]);
-    assert_eq!(bucket.list("small").await.unwrap().len(), 6, "five files and their list");
+    assert_eq!(bucket.list("small").await.unwrap().len(), 7, "five files, their list and their receipt");
 
     bucket.put("stray/model.safetensors", "not a checkpoint").await.unwrap();
     let stray = format!("{OUT}/stray");
@@ -115,7 +116,7 @@ async fn a_prefix_gets_and_gives_the_same_files_as_a_folder() {
         (&["import", "m", "s3://test/none.safetensors"], NotFound, "s3://test/none.safetensors"),
         (&["import", "m", "s3://absent/run"], InvalidArgument, "NoSuchBucket"),
         (&["import", "m", &stray], InvalidArgument, "damaged"),
-        (&["export", "m", &stray, "--shard-size", "1kB"], InvalidArgument, "loaders would take"),
+        (&["export", "m", &stray, "--shard-size", "1kB"], InvalidArgument, "--overwrite"),
         (&["export", "source", OUT, "--no-weights"], InvalidArgument, "without weights"),
     ];
     for (args, kind, word) in refusals {
@@ -404,7 +405,7 @@ fn late_writes_harm_no_adapter_that_has_kept_its_config() {
     add_two_steps(&cluster, "adapter_model.safetensors", "adapter_config.json");
     Ran::of(&mut export(&cluster, 1, &[])).ok();
     on_bucket(async |bucket| bucket.put("README.md", "old").await);
-    export_with_late_writes(&s3, &cluster, 2, &[]);
+    export_with_late_writes(&s3, &cluster, 2, &["--overwrite"]);
     assert!(s3.deliver_late_requests() > 0);
     assert_eq!(version_in_bucket(&cluster), Some(2));
 }
@@ -431,10 +432,46 @@ fn wait_for_the_next_second() {
     eventually("the bucket's clock ticks", || second() > first);
 }
 
+fn put_config() {
+    on_bucket(async |bucket| bucket.put("config.json", "{}").await);
+}
+
+#[test]
+fn an_upload_that_has_paused_between_two_shards_is_refused() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    put_shard(&cluster, "b");
+    put_index();
+    wait_for_the_next_second();
+    put_config();
+    put_shard(&cluster, "a");
+    cluster.run(&["import", "m", OUT]).fails(Conflict, &["a.safetensors", "b.safetensors", "--ignore-times"]);
+    cluster.json(&["import", "m", OUT, "--ignore-times"]);
+}
+
+#[test]
+fn no_export_destroys_an_object_that_the_user_has_uploaded() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    add_two_steps(&cluster, "model.safetensors", "config.json");
+    for (name, place) in [("model", OUT), ("one", &format!("{OUT}/one.safetensors"))] {
+        cluster.json(&["export", "source", place, "--version", "1"]);
+        let before = s3.requests().len();
+        cluster.json(&["export", "source", place]);
+        let downloads = |it: &Request| it.method == "GET" && it.target.ends_with(".safetensors");
+        assert!(!s3.requests()[before..].iter().any(downloads), "an unchanged export is known by its tag");
+        put_shard(&cluster, name);
+        cluster.run(&["export", "source", place]).fails(InvalidArgument, &[name, "--overwrite"]);
+        assert_eq!(on_bucket(async |it| it.get(&format!("{name}.safetensors")).await), shard(&cluster, name));
+        cluster.json(&["export", "source", place, "--overwrite"]);
+    }
+}
+
 #[test]
 fn an_import_gives_a_running_upload_time_for_its_next_shard() {
     let Some(_s3) = S3Server::for_this_test() else { return };
     let cluster = Cluster::start();
+    put_config();
     put_shard(&cluster, "b");
     put_index();
     wait_for_the_next_second();
@@ -467,6 +504,7 @@ fn an_import_waits_for_an_upload_over_an_exports_shards() {
 fn an_unfinished_upload_over_a_shard_is_refused_until_a_later_one_has_ended() {
     let Some(s3) = S3Server::for_this_test() else { return };
     let cluster = Cluster::start();
+    put_config();
     put_shard(&cluster, "b");
     put_index();
     wait_for_the_next_second();

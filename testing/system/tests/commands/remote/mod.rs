@@ -26,10 +26,12 @@ fn add_source(cluster: &Cluster, version: u64, large_bytes: u64) {
     cluster.json(&["import", "source", folder.to_str().unwrap()]);
 }
 
-/// The checksum of each file in a folder or below, by its path there.
+/// The checksum of each file in a folder or below, by its path there. A receipt differs from place to place.
 fn files_in(folder: &Path) -> BTreeMap<String, u64> {
     let mut files = BTreeMap::new();
-    for name in crate::safetensors::names_in(folder) {
+    for name in
+        crate::safetensors::names_in(folder).into_iter().filter(|name| name != crate::safetensors::RECEIPT)
+    {
         match fs::read(folder.join(&name)) {
             Ok(bytes) => files.extend([(name, reshard_base::checksum(&bytes))]),
             Err(_) => files.extend(
