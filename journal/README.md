@@ -207,6 +207,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [quantising](quantising.md) | Each rank quantises its own shards, and the ranks exchange the maxima of blocks that straddle them. | |
 | [four-bits](four-bits.md) | The bits of compressed-tensors with any sharding, and a second scale that stays while it fits. | |
 | [fp8-in-engines](fp8-in-engines.md) | A preset quantises only the language model, and connectors refuse loaders that drop scales. | |
+| [asking-the-loader](asking-the-loader.md) | A publisher builds its config's model on the meta device, and judges every source by it. | |
 | [hf-crate](hf-crate.md) | Import and export are a library, whose caller supplies the stop and the progress. | |
 | [what-is-quantised](what-is-quantised.md) | A checkpoint has scales only where loaders take them, and a sweep of transformers' families checks that. | |
 | [what-fits-an-engine](what-fits-an-engine.md) | An engine takes shapes and settings from its own config, and never from a version. | |

@@ -26,7 +26,7 @@ Raw writers run the same two instructions, since a second copy of the loop isn't
 One-byte floats can't use that filter, because every block of FP8 has its largest number, 448, just below its NaN. Their own pass costs 3% with nothing changed, 0.204 against 0.198, and less of a real step.
 
 A device sends only its changes to the host, so those are screened, and all of an extent that it sends without having compared it. Every byte of its snapshot has thus been screened or comes from a committed version.
-So a device passes a NaN that a raw writer has committed and that the newest version still has, where the host refuses it.
+That version may have a raw writer's NaN, so [a publisher's first step is searched whole](bugs/first-version-passes-an-overflow.md).
 
 ## The second try
 
@@ -41,7 +41,7 @@ After a refusal the trainer makes a new `Publisher`, whose snapshot is empty. A 
 
 A snapshot's own infinities are old only while it has the newest version's bytes, so a rank that has one [asks the catalog in each publish](bugs/rolled-back-infinity-counts-as-old.md).
 
-If there is no version, the infinity passes. If no store gives the extent in half of the publish's timeout, [the publish fails](bugs/unjudged-infinity-passes.md). A fill from another layout [needs care](bugs/new-layout-misjudges-infinities.md) where the old version lacks a tensor.
+If there is no version, the infinity passes unless its tensor is trained. If no store gives the extent in half of the publish's timeout, [the publish fails](bugs/unjudged-infinity-passes.md). A fill from another layout [needs care](bugs/new-layout-misjudges-infinities.md) where the old version lacks a tensor.
 
 ## Quantising
 

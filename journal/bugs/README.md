@@ -80,6 +80,7 @@ Each file says how it ended.
 - [Any host could load any model into a vLLM in development mode](any-host-loads-any-model-into-a-dev-mode-vllm.md)
 - [`apply` waited behind another thread's `apply` without a limit](apply-overruns-its-timeout.md)
 - [`archive ls` showed stale pins](archive-ls-shows-stale-pins.md)
+- [Setting the archive after a force ended repair from it](archive-set-after-a-force-ends-repair-from-it.md)
 - [A new series moved a recorded pin back](archive-set-again-moves-a-recorded-pin-back.md)
 - [An archive that was set again got a pin before its version](archive-set-again-records-a-pin-before-its-version.md)
 - [The archive stopped on a server without conditional writes](archive-stops-on-a-server-without-conditional-writes.md)
@@ -136,6 +137,7 @@ Each file says how it ended.
 - [`close` returned although the last version never committed](close-returns-without-the-commit.md)
 - [A closed `Staged` stays held after its node dies](closed-stage-stays-held-after-its-node-dies.md)
 - [A cold start leaves a draft from another checkpoint with random weights](cold-start-leaves-a-draft-random.md)
+- [A cold start's map misses a step that depends on signs](cold-starts-map-misses-a-step-that-depends-on-signs.md)
 - [A full or hung `/tmp` stopped every read through a node](commits-full-tmp-stops-the-nodes-reads.md)
 - [One sick disk stopped a revert, and delayed every sparse commit](commits-slow-disk-blocks-reverts.md)
 - [Two machines of one image ended each other's holds](commits-vms-share-a-holder.md)
@@ -204,10 +206,12 @@ Each file says how it ended.
 - [A drain moved acknowledged versions into one rack](drain-moves-saved-versions-into-one-rack.md)
 - [A drain with ample room was refused after one publish](drain-refused-after-a-single-publish.md)
 - [Draining one of the last two stores stopped all publishing](drain-stops-publishing.md)
+- [`drain` succeeded though a version that it waited for was lost](drain-succeeds-though-its-version-is-lost.md)
 - [A drain that couldn't fit was accepted, and stopped publishing](drain-that-cannot-fit-is-accepted.md)
 - [A drain without room stops publishing](drain-without-room-stops-publishing.md)
 - [A version committed on two drained stores](drained-stores-get-a-commit.md)
 - [A fetch filled copies of DTensors](dtensor-copies-are-filled.md)
+- [An engine answered from random weights before its first version](dummy-engine-answers-before-its-first-version.md)
 - [A replica without a checkpoint cropped a wider version](dummy-replica-crops-a-wider-version.md)
 - [A dummy start keeps random scales for the KV cache](dummy-start-keeps-random-cache-scales.md)
 - [After a dummy start, vLLM served a version that lacked the head's bias](dummy-vllm-misses-no-heads-bias.md)
@@ -234,6 +238,7 @@ Each file says how it ended.
 - [An export aborts its own upload of 171 bytes](export-aborts-its-own-upload-of-171-bytes.md)
 - [An export that was cut off blocked the next](export-again-is-refused-after-a-cut-off-swap.md)
 - [An export deleted an adapter that its user had saved](export-deletes-a-users-own-adapter.md)
+- [An export deleted a checkpoint that its user had saved](export-deletes-a-users-own-checkpoint.md)
 - [An export deleted a part of the folder's tokenizer](export-deletes-the-folders-tokenizer.md)
 - [An export gave a running loader shards of two versions](export-gives-loader-a-mix.md)
 - [An export had an adapter's edited config](export-has-an-edited-adapter-config.md)
@@ -265,12 +270,15 @@ Each file says how it ended.
 - [A fetch changed weights outside its target](fetch-changes-weights-outside-its-target.md)
 - [A file that couldn't be opened for a moment was never tried again](file-unreadable-at-start-stays-lost.md)
 - [Files that couldn't be deleted were forgotten](files-freed-on-a-failing-disk-stay.md)
+- [With `--running finish`, a replica loaded a version long after its removal](finish-loads-a-version-that-was-rolled-back.md)
+- [With `--running finish`, a data-parallel replica was unready in each sync](finish-makes-a-data-parallel-replica-unready.md)
 - [`upgrade --finish` misses a client that is cut off](finish-misses-a-cut-off-client.md)
 - [`finish` has no timeout with shared experts, and one engine may load alone](finish-with-shared-experts.md)
 - [A quick shutdown of the first host hangs a Slurm job](first-hosts-shutdown-hangs-the-job.md)
 - [The first job after the upgrade lacked older pins](first-job-after-the-upgrade-drops-older-pins.md)
 - [A first save was not fenced around an upgrade](first-save-is-unfenced-around-an-upgrade.md)
 - [A woken trainer's first save took its model over](first-save-of-a-woken-trainer.md)
+- [A first version passed a weight that had overflowed](first-version-passes-an-overflow.md)
 - [A fleet's versions kept the tokenizer of the first sync](fleets-version-has-an-old-tokenizer.md)
 - [A bit that flips in a device's lists sends reads and writes astray](flip-in-a-devices-lists.md)
 - [A bit that flips in a mirror between two parts reaches the caller](flip-in-a-mirror-between-two-parts.md)
@@ -319,6 +327,7 @@ Each file says how it ended.
 - [An FP8 export loaded as another model in an engine](fp8-export-is-another-model-in-an-engine.md)
 - [An FP8 export's stacked experts loaded without their scales](fp8-export-loads-stacked-experts-without-scales.md)
 - [vLLM died on an FP8 export of Qwen3.5](fp8-export-of-qwen35-does-not-start-vllm.md)
+- [Two presets' exports of Qwen4 lost scales](fp8-export-of-qwen4-loses-scales-when-dequantised.md)
 - [A fleet with stacked FP8 experts took no version](fp8-fleet-of-stacked-experts-takes-no-version.md)
 - [An FP8 publish that is interrupted after its vote aborts the job](fp8-publish-interrupted-after-its-vote-kills-the-job.md)
 - [A head that its checkpoint renames was quantised](fp8-quantises-a-head-that-its-checkpoint-renames.md)
@@ -380,6 +389,7 @@ Each file says how it ended.
 - [A mistaken force made the stalest log rank first](idle-force-makes-the-recipe-choose-the-stalest-log.md)
 - [An idle buffer of the same version made a read `Full`](idle-staging-makes-a-read-full.md)
 - [An import committed a file that was being saved again](import-commits-rewritten-file.md)
+- [An import left out an embedding model's last layer](import-drops-an-embedding-models-dense-layer.md)
 - [Without a quorum, import and export waited for half an hour](import-export-wait-half-an-hour.md)
 - [An import failed after it had committed](import-fails-after-its-commit.md)
 - [An import fenced a trainer and then failed](import-fences-and-then-fails.md)
@@ -418,12 +428,16 @@ Each file says how it ended.
 - [JAX's `store_as` refused a tree with an FP8 leaf](jax-store-as-refuses-fp8-leaves.md)
 - [JAX's `Subscriber` refused the result of `eval_shape`](jax-subscriber-refuses-eval-shape.md)
 - [`wait_applied` counted a JAX worker once for each of its processes](jax-worker-counts-once-for-each-process.md)
+- [A job that was cancelled while it resumed left its folders](job-cancelled-while-it-resumes-leaves-its-folders.md)
 - [A job deleted its unarchived versions after a pause at its end](job-deletes-due-versions-after-a-pause-at-its-end.md)
 - [`job finish` drops a promised move](job-finish-drops-a-promised-move.md)
 - [`job finish` gives up after `rm` of the latest version](job-finish-drops-versions-after-rm-of-the-latest.md)
+- [`job finish` gave up while its nodes restarted](job-finish-gives-up-while-its-nodes-restart.md)
 - [`job finish` passes with nothing archived](job-finish-passes-with-nothing-archived-after-rm-of-the-model.md)
+- [A job that its predecessor submitted resumed an old version](job-that-its-predecessor-submits-misses-the-last-versions.md)
 - [A job that only reads rolls the archive back](job-that-only-reads-rolls-the-archive-back.md)
 - [A job that had set its own archive succeeded with nothing archived](job-with-its-own-archive-succeeds-unarchived.md)
+- [A job that had lost one of two stores never archived its last versions](job-with-two-stores-hangs-after-losing-its-first-host.md)
 - [A job without an archive hangs at its end](job-without-an-archive-hangs-at-its-end.md)
 - [A job's pin on its resumed version is dropped](jobs-pin-on-its-resumed-version-is-dropped.md)
 - [The simulation's judge missed damage to a base that compaction had just written](judge-missed-damage-to-a-fresh-fold.md)
@@ -433,6 +447,7 @@ Each file says how it ended.
 - [A keeper keeps a removed version](keeper-keeps-a-removed-version.md)
 - [A keeper serves a bit that flipped after its last check](keeper-trusts-a-recent-check.md)
 - [A state dict was loaded into another model that shared a layer](kept-dict-finds-wrong-module.md)
+- [The kept folders of a job that had lost a host didn't start](kept-folders-of-a-job-that-lost-a-host-do-not-start.md)
 - [A module whose `state_dict()` was the target kept old values](kept-state-dict-gets-old-values.md)
 - [A killed job lost pins after a wait had passed](killed-job-drops-pins-that-a-wait-confirmed.md)
 - [A killed Ray driver deleted a job that had set its own archive](killed-ray-driver-deletes-a-job-that-set-its-own-archive.md)
@@ -471,7 +486,9 @@ Each file says how it ended.
 - [A leader that limps keeps its seat](limping-leader-keeps-its-seat.md)
 - [A backup of a running voter passed for the original after a crash](live-backup-restored-after-a-crash.md)
 - [A live Slurm job was taken over](live-job-is-taken-over.md)
+- [A live map keeps a cache in a global](live-map-keeps-a-cache-in-a-global.md)
 - [A live map keeps what other code wrote, and caches that a loader would drop](live-map-keeps-what-other-code-wrote.md)
+- [A live map leaves its noise in an object with slots](live-map-leaves-its-noise-in-an-object-with-slots.md)
 - [A live map misses a cache outside the model](live-map-misses-a-cache-outside-the-model.md)
 - [A live map misses what a loader would decide](live-map-misses-what-a-loader-decides.md)
 - [The Kubernetes example killed a store with many files at every start](liveness-probe-kills-a-starting-store.md)
@@ -495,10 +512,13 @@ Each file says how it ended.
 - [24,000 column views of one buffer were refused](many-column-views-are-refused.md)
 - [Very many holds stopped a slow leader for good](many-holds-stop-the-catalog.md)
 - [Many pins silenced the catalog at each sync](many-pins-stall-catalog.md)
+- [A map shuffles Blackwell's experts on the host](map-shuffles-blackwells-experts-on-the-host.md)
 - [A group never opened if its master had two addresses](master-with-two-addresses-never-opens.md)
 - [Healthy ranks timed out after torchrun restarted them](meeting-count-survives-restart.md)
 - [A hook for one layer passed the check of Megatron's recording](megatron-hook-for-one-layer-passes-the-check.md)
+- [A mixture's second publish from Megatron raised](megatron-publish-fails-after-the-first-forward-pass.md)
 - [Megatron's interleaved experts were published scrambled](megatron-scrambles-interleaved-experts.md)
+- [A Megatron setting or hook that changed between publishes went unnoticed](megatron-setting-changes-between-publishes.md)
 - [Megatron's settings could make a version another model](megatron-settings-publish-another-model.md)
 - [A rank died once in a test of Megatron](megatron-test-lost-a-rank.md)
 - [Mending picked the wrong nameless file](mending-picks-the-wrong-nameless-file.md)
@@ -509,6 +529,7 @@ Each file says how it ended.
 - [With `merge_lora`, `publish` ignores its timeout and Ctrl-C](merge-lora-publish-ignores-timeout-and-ctrl-c.md)
 - [`merge_lora` published an adapter that the live model didn't use](merge-lora-publishes-a-disabled-adapter.md)
 - [With `merge_lora`, one rank's failure aborts the job](merge-lora-strands-ranks-when-one-fails.md)
+- [A merged LoRA made a Switch Transformer's logits 16 times too large](merged-lora-unties-a-switch-transformer-and-scales-its-logits.md)
 - [A voter that had missed a move cost a vote, unseen](missed-claim-costs-a-voter-unseen.md)
 - [A head's adapter of another width was served](misshapen-head-adapter-is-served.md)
 - [Any 404 makes an archived version lost](missing-bucket-makes-an-archived-version-lost.md)
@@ -526,6 +547,7 @@ Each file says how it ended.
 - [Moving every voter stranded the running nodes](moving-every-voter-strands-the-cluster.md)
 - [Naming three racks stopped the rolling restart](naming-three-racks-hangs-the-restart.md)
 - [Naming two racks stopped the rolling restart](naming-two-racks-hangs-the-restart.md)
+- [A request that needed a version was answered by weights that were none](needs-version-is-answered-from-discarded-weights.md)
 - [A waiting reader with no network never returned to its restarted node](netless-reader-hangs-after-node-restart.md)
 - [A new base of an old version made a mixed pair](new-base-makes-a-mixed-pair.md)
 - [A new disk that showed one of its folders was refused](new-disk-is-refused.md)
@@ -553,6 +575,8 @@ Each file says how it ended.
 - [One dead store keeps a version that waits for a rack from being lost](one-dead-store-undoes-the-loss-of-a-waiting-version.md)
 - [One failure mixed two epochs, if a short one followed a longer one](one-failure-mixes-uneven-epochs.md)
 - [A file that was mapped for two tensors got each step twice](one-file-mapped-twice.md)
+- [One killed replica counted as two deaths](one-killed-replica-counts-as-two-deaths.md)
+- [One Megatron replica published half of a step](one-megatron-replica-publishes-half-of-a-step.md)
 - [One key with `//` made a prefix unusable](one-odd-key-blocks-a-prefix.md)
 - [One damaged old manifest stops every later job](one-old-manifest-stops-every-later-job.md)
 - [One store's silent link stops the archive](one-stores-silent-link-stops-the-archive.md)
@@ -604,6 +628,7 @@ Each file says how it ended.
 - [A pinned follower's `wait` returned another cluster's version](pinned-followers-wait-returns-another-clusters-version.md)
 - [Pins that changed while a model had another archive were dropped](pins-changed-beside-another-bucket-are-dropped.md)
 - [Jobs that agreed on their pins were a conflict](pins-of-jobs-that-agree-are-a-conflict.md)
+- [A pipelined adapter's export loaded only its first stage](pipelined-adapters-export-loads-only-its-first-stage.md)
 - [Polls block once a pin has moved and moved back](poll-blocks-after-pin-returns.md)
 - [A poll raised about a version that was gone](poll-raises-for-a-version-that-was-replaced.md)
 - [A poll returned a version that had been removed](poll-returns-a-removed-version.md)
@@ -613,6 +638,7 @@ Each file says how it ended.
 - [A polling subscriber confirms a version for a mix](polling-subscriber-confirms-a-mix.md)
 - [A loop of short calls by number gets nothing](polls-by-number-starve.md)
 - [A power cut made a voter's folder a copy](power-cut-makes-a-copy-without-a-journal.md)
+- [With `--running finish`, a preempted request spanned two versions](preempted-request-spans-versions-under-finish.md)
 - [Preempted workers stopped the trainer](preempted-workers-stop-the-trainer.md)
 - [Presets quantise an MTP layer's projection](presets-quantise-a-drafts-projection.md)
 - [Probes kept a busy SGLang from following](probes-starve-a-loaded-sglang.md)
@@ -635,7 +661,10 @@ Each file says how it ended.
 - [A pushed version was skipped while the trainer ran](push-is-skipped-while-the-trainer-runs.md)
 - [`push` succeeds though the bucket lacks the version](push-succeeds-though-the-bucket-lacks-the-version.md)
 - [Python set a forced archive without a look at the bucket](python-sets-a-forced-archive-unchecked.md)
+- [A quantised dict skipped the rules for loaders](quantised-dict-exports-what-transformers-cannot-load.md)
+- [Some quantised exports failed in a default `from_pretrained`](quantised-exports-fail-in-a-default-load.md)
 - [A 4-bit model held garbage from its second update on](quantised-vllm-is-garbage-after-second-update.md)
+- [Layers that a config lists as plain were quantised](quantize-ignores-plain-layers-listed-by-module-name.md)
 - [A quota's refusal names another team's model](quota-refusal-names-another-teams-model.md)
 - [A voter that a quota kept from writing restarted its node again and again](quota-restarts-a-voters-node.md)
 - [vLLM refused a Qwen3-VL-MoE that was sent under its checkpoint's names](qwen3-vl-moe-experts-are-transposed.md)
@@ -657,11 +686,13 @@ Each file says how it ended.
 - [A test allowed a reader 2.25 times its view](received-bytes-limit-was-loosened.md)
 - [A job that had recovered raised its old failure as it closed](recovered-job-fails-at-close.md)
 - [The trainer that recovers had been taken out of `--load`](recovering-trainer-left-out-of-load.md)
+- [The recipe for a lost majority marked a sound archived version as removed](recovery-recipe-marks-a-sound-archived-version-removed.md)
 - [A group's calls waited for what its last rank did after its own](referee-waits-for-the-last-ranks-gil.md)
 - [Refusing a target's copies stranded the other ranks](refused-copies-strand-other-ranks.md)
 - [A credential that couldn't be written set its quota all the same](refused-credential-sets-its-quota.md)
 - [A refused `--overrule-lost` still hid the lost voters' versions](refused-overrule-hides-versions.md)
 - [A tensor beyond the limits stalled a save on every rank](refused-tensor-stalls-save.md)
+- [One engine refused a trainer's update, and its partner loaded it](refused-update-leaves-shared-experts-mixed.md)
 - [A voter that is refused for its absent disk took the real voter's seat](refused-voter-takes-the-seat.md)
 - [Imported FP8 stacks were exported as codes](reimported-fp8-stacks-export-as-codes.md)
 - [A new tensor at a freed one's address was refused](reloaded-tensor-is-refused.md)
@@ -684,11 +715,11 @@ Each file says how it ended.
 - [Ranks whose steps begin again were levelled an epoch apart](repeating-steps-mix-after-a-failure.md)
 - [A replaced launch opened again after an upgrade's finish](replaced-launch-reopens-after-finish.md)
 - [A replica could go back though a newer version existed](replica-goes-back-though-a-newer-version-exists.md)
+- [A replica never found a new `reshard up`](replica-never-finds-a-new-reshard-up.md)
 - [A replica went on serving a removed version](replica-serves-a-removed-version.md)
 - [Ranks that shared their weights added each step twice](replica-shares-memory.md)
 - [Replicas in containers were listed as one](replicas-merge-by-default-name.md)
 - [The export of a LoRA with replicated layers didn't load](replicated-layers-pass-for-a-changed-base.md)
-- [A request that needed a version was answered by weights that were none](request-that-needs-a-version-gets-none.md)
 - [A requeued job failed once the series of its id was deleted](requeued-job-fails-once-its-ids-series-is-deleted.md)
 - [A requeued job went back to its id after a rollback](requeued-job-goes-back-to-its-id-after-a-restore.md)
 - [A requeued job goes back to its id](requeued-job-goes-back-to-its-id.md)
@@ -782,16 +813,25 @@ Each file says how it ended.
 - [A second revocation stopped the catalog](second-revocation-stops-the-catalog.md)
 - [A second `job resume` gave numbers other weights](second-try-of-resume-gives-numbers-other-weights.md)
 - [A server's own follower stays stopped after SIGTERM](servers-follower-stays-stopped.md)
+- [Servers that share experts answered from two versions](servers-that-share-experts-mix-two-versions.md)
 - [An engine ignores a setting that a version's own code reads indirectly](settings-of-own-code.md)
 - [SGLang's API keys left the route for loads open](sglang-api-keys-leave-the-load-route-open.md)
 - [SGLang drops the scales of Llama's FP8 blocks](sglang-drops-llamas-block-scales.md)
 - [SGLang's embeddings named an older version](sglang-embedding-names-another-version.md)
+- [SGLang keeps an old version's position embeddings of images](sglang-keeps-old-position-embeddings-of-images.md)
+- [Each load aborted SGLang's beam searches](sglang-load-aborts-running-requests.md)
 - [A load ended a user's pause of SGLang](sglang-load-ends-a-users-pause.md)
 - [SGLang on Blackwell took no version in FP8 blocks](sglang-on-blackwell-refuses-fp8-blocks.md)
 - [SGLang's OpenAI routes named only the first choice's version](sglang-openai-answer-names-only-its-first-choices-version.md)
-- [SGLang refuses every version in `fp8-channel`](sglang-refuses-fp8-rows.md)
+- [SGLang refuses every version in `fp8-channel`](sglang-refuses-every-fp8-channel-version.md)
+- [SGLang refuses every FP8 version on Ampere, and blames the version](sglang-refuses-every-fp8-version-on-ampere.md)
+- [SGLang refuses frozen parts for good after a release](sglang-refuses-frozen-parts-for-good-after-a-release.md)
+- [A rehearsal overwrites DeepSeek's absorbed attention on Blackwell](sglang-rehearsal-overwrites-absorbed-attention-on-blackwell.md)
+- [SGLang's reload leaves a cache that is keyed on the version counter](sglang-reload-leaves-a-cache-keyed-on-the-version-counter.md)
+- [SGLang started from the store refuses Gemma 2](sglang-started-from-the-store-refuses-gemma2.md)
 - [SGLang stayed paused after an HTTP process died in a load](sglang-stays-paused-after-a-tokenizer-worker-dies.md)
 - [Streamed chunks and partial rollouts named the wrong version](sglang-stream-chunks-name-the-wrong-version.md)
+- [SGLang's update frees a tensor that its graphs read](sglang-update-frees-a-tensor-that-graphs-read.md)
 - [SGLang stopped following under structured requests](sglang-with-structured-requests-stops-following.md)
 - [SGLang's draft rounds a preset's plain layers to FP8](sglangs-draft-rounds-plain-layers.md)
 - [A shard with a size refuses an array whose last axis has length 1](shard-refuses-a-last-axis-of-one.md)
@@ -830,6 +870,7 @@ Each file says how it ended.
 - [A Slurm job that lost its first host kept the others](slurm-job-hangs-after-losing-its-first-host.md)
 - [The Slurm example ends its stagers with SIGKILL](slurm-kills-the-stagers.md)
 - [One host's reboot ended every node of a Slurm job](slurm-one-hosts-reboot-kills-every-node.md)
+- [Slurm's warning for the script killed its trainer](slurm-warning-for-the-script-kills-its-trainer.md)
 - [Slurm's warning before the time limit ended the cluster](slurm-warning-signal-ends-the-cluster.md)
 - [The death of slurmd ended a live job](slurmd-crash-ends-a-live-job.md)
 - [Tiny files took twice `--disk`](small-files-overrun-disk-budget.md)
@@ -869,6 +910,7 @@ Each file says how it ended.
 - [A steady publisher made the scrub overdue](steady-publisher-makes-scrub-overdue.md)
 - [A stop during a restart waited twice for the log](stop-during-a-restart-waits-twice.md)
 - [A stopping node strands a hold](stopping-node-strands-a-hold.md)
+- [`store_as` sent tokens to other experts](store-as-rounds-the-routers-bias.md)
 - [`store.close()` succeeded though pinned publishes never committed](store-close-hides-versions-that-never-committed.md)
 - [`store.close()` returned while an earlier writer's version was unsaved](store-close-passes-over-an-earlier-writers-version.md)
 - [A store in a crash loop stopped all saving](store-in-a-crash-loop-stops-saving.md)
@@ -896,12 +938,14 @@ Each file says how it ended.
 - [Every update of a tied Gemma 2 or BLOOM raised](tied-model-breaks-vllm-update.md)
 - [A tied vLLM server dropped a trained head](tied-vllm-drops-the-trained-head.md)
 - [A `stage` that had timed out took a hold that never yields](timed-out-stage-holds-for-good.md)
+- [One engine counted once for each of its followers](timeline-counts-one-engine-once-for-each-follower.md)
 - [The timeline hid two waits](timeline-misleads-about-a-wait.md)
 - [A wait that times out confirms no reader of large shared memory](timeout-confirms-no-reader-of-large-shared-memory.md)
 - [`timeout` didn't end a wait inside one of torch's collectives](timeout-ignored-inside-a-collective.md)
 - [A `Timeout` quotes a failure that is over](timeout-quotes-a-failure-that-is-over.md)
 - [A tiny version that waits for a bucket kept a silent lease from yielding](tiny-due-version-shields-a-silent-lease.md)
 - [An orphan that had set its process title joined the restarted job](titled-orphan-joins-restarted-job.md)
+- [`trace --out` replaced a device with a regular file](trace-replaces-a-device-with-a-private-file.md)
 - [A part that was trained passed for frozen](trained-part-passed-for-frozen.md)
 - [A trainer that was paused in its load saved over its successor](trainer-paused-in-its-load-saves-over-its-successor.md)
 - [A trainer that loaded in a child saved over its successor](trainer-that-loads-in-a-child-saves-over-its-successor.md)
@@ -912,11 +956,14 @@ Each file says how it ended.
 - [A refused `restore` had renamed a running store's files](trial-of-a-copy-with-links-wrecks-the-live-store.md)
 - [With FSDP1 and `torch_compile`, a version lacked the root's parameters](trl-compiled-fsdp1-lacks-its-root.md)
 - [The end of TRL's `train()` ignored its timeout](trl-end-of-training-ignores-its-timeout.md)
+- [A replaced TRL job took its model back](trl-evaluate-after-train-takes-the-model-back.md)
 - [TRL's `evaluate()` was refused after `train()`, with `bf16_full_eval`](trl-evaluate-is-refused.md)
 - [TRL couldn't publish a base that was saved quantised](trl-fails-on-a-prequantised-checkpoint.md)
 - [TRL's `Fleet` counted an evaluator as a replica](trl-fleet-counts-an-evaluator-as-a-replica.md)
 - [A fleet's versions lacked named chat templates](trl-fleet-drops-named-chat-templates.md)
 - [A quantised trainer's versions had no config](trl-fleet-of-a-quantised-trainer-has-no-config.md)
+- [TRL's fleet took samples of older versions, and other log-probabilities](trl-fleet-takes-stale-samples.md)
+- [TRL trained on another model's samples](trl-fleet-trains-on-another-models-replica.md)
 - [FP8 of a gathered model took layers that load without their scales](trl-gathered-fp8-quantises-conv1d.md)
 - [A gathered Kimi K2.5 had names that its checkpoint lacks](trl-gathered-kimi-has-names-that-its-checkpoint-lacks.md)
 - [TRL's gathered versions ignored the state of an adapter, and later adapters](trl-gathered-lora-ignores-the-adapters-state.md)
@@ -926,6 +973,7 @@ Each file says how it ended.
 - [A gathered model was refused if its checkpoint joins weights](trl-gathers-joined-weights-apart.md)
 - [TRL's last step was never published, and neither TRL nor verl waited for saving](trl-never-publishes-its-last-step.md)
 - [TRL published some quantised models wrongly](trl-publishes-a-quantised-base-wrongly.md)
+- [TRL's best model was published under the last step](trl-publishes-its-best-model-under-the-last-step.md)
 - [TRL's QLoRA on a tied embedding served another model](trl-qlora-on-a-tied-embedding-serves-another-model.md)
 - [TRL's adapter refuses a server that quantises online](trl-refuses-an-fp8-server.md)
 - [TRL's sync failed for a LoRA from transformers' own `add_adapter`](trl-refuses-transformers-own-adapter.md)
@@ -969,6 +1017,7 @@ Each file says how it ended.
 - [verl's f16 replicas got weights that were rounded to bf16](verl-f16-rollout-gets-bf16-weights.md)
 - [verl's trainer kept asking a replica that had been replaced](verl-follow-keeps-asking-a-replaced-replica.md)
 - [verl's gathered export had scrambled experts](verl-gathers-scrambled-experts.md)
+- [A replaced verl job took its model back](verl-takes-the-model-back-when-its-replicas-change.md)
 - [The test of verl failed by chance](verl-test-fails-by-chance.md)
 - [verl trained on past a replica that was cut off](verl-trains-on-past-a-cut-off-replica.md)
 - [A version is archived on a flipped bit](version-is-archived-on-a-flipped-bit.md)
@@ -985,6 +1034,7 @@ Each file says how it ended.
 - [vLLM answered from a connector's old KV cache](vllm-answers-from-a-connectors-old-kv.md)
 - [vLLM answered from caches of the old weights](vllm-caches-outlive-an-update.md)
 - [vLLM couldn't start with an adapter of the base that it was about to get](vllm-cannot-start-with-an-adapter-of-its-updated-base.md)
+- [vLLM can't update a reward model with a bias](vllm-cannot-update-a-reward-model-with-a-bias.md)
 - [A direct reload kept a head's bias that later versions lacked, and a layerwise one missed a bias that it never had](vllm-direct-keeps-a-foreign-heads-bias.md)
 - [vLLM took a quantised trainer's weights without their scales](vllm-drops-a-trainers-scale-buffers.md)
 - [vLLM dropped a version's biases](vllm-drops-a-versions-biases.md)
@@ -999,6 +1049,7 @@ Each file says how it ended.
 - [A layerwise reload zeroed the embedding of a tied model whose head has a bias](vllm-layerwise-spoils-tied-head-with-bias.md)
 - [A layerwise update took a version without a parameter that vLLM renames](vllm-layerwise-takes-a-version-without-a-log.md)
 - [A layerwise update took a layer's bias without its weight](vllm-layerwise-takes-half-a-layer.md)
+- [vLLM loaded a removed version while the catalog was silent](vllm-loads-a-removed-version-while-the-catalog-is-silent.md)
 - [vLLM loaded versions that didn't fit](vllm-loads-a-version-that-does-not-fit.md)
 - [vLLM loaded another cluster's version of the same number](vllm-loads-another-clusters-version.md)
 - [vLLM refused sound adapters after a reload, or after an update with frozen parts](vllm-loses-the-source-of-its-base.md)
@@ -1006,6 +1057,7 @@ Each file says how it ended.
 - [vLLM refused a `ModuleSource` of Mixtral, DeepSeek V2 or Ernie 4.5](vllm-module-source-has-other-names.md)
 - [A `ModuleSource` under activation checkpointing is sent with its wrappers' names](vllm-module-source-keeps-checkpoint-wrappers.md)
 - [vLLM refused a `ModuleSource` with a buffer of the trainer's own](vllm-module-source-sends-trainers-buffers.md)
+- [vLLM never lends its KV cache to a load](vllm-never-lends-its-kv-cache-to-a-load.md)
 - [A tied GLM4-MoE or Jamba was refused by vLLM, or served with a head of no version](vllm-never-ties-some-heads.md)
 - [vLLM's old label passed for a number of the next model](vllm-old-label-passes-for-the-next-model.md)
 - [vLLM on a Unix socket refused its own user](vllm-on-a-unix-socket-refuses-its-own-user.md)
@@ -1023,11 +1075,13 @@ Each file says how it ended.
 - [vLLM serves the first weights if the trainer's source is the `state_dict()` of an offloaded model](vllm-state-dict-source-follows-too-late.md)
 - [A vLLM trainer's `store_as` got names that it didn't know](vllm-store-as-gets-other-names.md)
 - [A streamed load waits for the cluster while it holds up requests](vllm-streamed-load-waits-for-the-cluster.md)
+- [One unexpected error ended all later syncs](vllm-takes-no-version-once-its-followers-thread-has-died.md)
 - [vLLM took a version that lacked a buffer](vllm-takes-version-without-buffers.md)
 - [vLLM took a version without a layer's scales or bias](vllm-takes-version-without-scales.md)
 - [An update could touch a sleeping engine's weights](vllm-touches-sleeping-weights.md)
 - [vLLM's trainer kept the buffer marks of its first send](vllm-trainer-keeps-its-buffer-marks.md)
 - [vLLM stopped answering while an update waited for the cluster](vllm-update-blocks-serving.md)
+- [An update outlasted its timeout](vllm-update-outlasts-its-timeout-behind-the-followers-lock.md)
 - [An idle vLLM with a hung worker stayed ready](vllm-with-a-hung-worker-stays-ready-while-idle.md)
 - [A container's absent disk isn't noticed if its mount point is on a third file system](volume-on-a-third-file-system.md)
 - [A voter without a store has no backup](voter-without-a-store-has-no-backup.md)
@@ -1040,6 +1094,7 @@ Each file says how it ended.
 - [A store that took no connections was never repaired away](walled-store-is-never-repaired.md)
 - [A watch slept on after its lost version was removed](watch-sleeps-on-after-its-lost-version-is-removed.md)
 - [The way back after an upgrade's finish starts no node](way-back-after-finish-starts-no-node.md)
+- [A weight that is overwritten after its check stays wrong](weight-overwritten-after-its-check-stays-wrong.md)
 - [The wheel crashed at exit while a daemon thread was in a call](wheel-crashes-at-exit.md)
 - [A wiped founder never joined again](wiped-founder-never-rejoins.md)
 - [A store that came back empty at once was ready before repair](wiped-store-is-ready-before-repair.md)

@@ -16,7 +16,7 @@ DeepGEMM wants scales that are powers of two, so the engine dequantises each blo
 
 `fp8-block` has `scale_fmt="ue8m0"`, whose error is 2.65%. A server that is asked for its format adds that setting if vLLM says that it requantises, and one such replica decides for all.
 
-We considered powers of two for every config of blocks. A config that the caller gives says what its scales are, so we keep to it, and the guide says what to add.
+We considered powers of two for every config of blocks. At first we kept to the caller's, and the guide said what to add. But most checkpoints' configs have no `scale_fmt`, and a power of two is a valid scale for any reader. So blocks of 128 × 128 now get those unless the config says `"float"`.
 
 ## Test
 

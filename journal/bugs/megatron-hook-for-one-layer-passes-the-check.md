@@ -22,4 +22,4 @@ A sample stands for its kind only in the code of the release that was checked. I
 
 ## Cost
 
-One gathered export when such a source is made. A patch to a function of one of Bridge's modules, and not of these classes, is still only sampled.
+One gathered export when such a source is made. Patches to Bridge's modules [are now found too](megatron-setting-changes-between-publishes.md).

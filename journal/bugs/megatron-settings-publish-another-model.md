@@ -34,3 +34,8 @@ The releases are pinned, so a list can be complete, and the search is now a test
 ## Cost
 
 A trainer that overrides such a setting must give the bridge a config that has it. The search tries one setting at a time, and can't try the hundred or so that need CUDA or another setting.
+
+## Since then
+
+A model went through the names of all 400 or so settings that aren't on the list, and added about 30 that the search can't reach: those of sparse and compressed attention, hyper-connections, and sizes of which a shape shows only a sum or a product.
+One of them needs no GPU. `moe_router_load_balancing_type` is text, so the search had never changed it, and `"sinkhorn"` scores experts otherwise. The others were judged by their names and Megatron's source, and none has run.

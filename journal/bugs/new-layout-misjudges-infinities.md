@@ -24,4 +24,4 @@ Once the group has committed, it reads the group's own version. So the rule no l
 
 ## Cost
 
-An extent that has both a new tensor and an infinity is read twice and sent whole, once. A weight that overflows in the very publish that changes its dtype passes, as it does in a first version.
+An extent that has both a new tensor and an infinity is read twice and sent whole, once. [A trained weight is searched by itself](first-version-passes-an-overflow.md).

@@ -14,7 +14,7 @@ A preset leaves that layer plain if its rows are no whole blocks, and lists it a
 
 ## Fix
 
-A preset also lists the plain layers of an MTP block under `model.decoder`. A config that the user gives is followed as it is, and nothing checks that a draft reads it rightly.
+A preset also lists the plain layers of an MTP block under `model.decoder`. So does a config that the user gives, whose plain layers stay the same.
 
 ## Test
 

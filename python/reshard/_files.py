@@ -26,7 +26,7 @@ def file_shards(*groups: Mapping[str, bytes | str] | None) -> list[Shard]:
                 raise refuse(f"file {name!r}", "bytes or a string", contents)
             if not isinstance(name, str) or any(not it or it.startswith(".") for it in name.split("/")):
                 raise InvalidArgument(f"a file needs a relative name with no hidden part, not {name!r}")
-            if name.endswith(".safetensors") or ".safetensors.index." in name:
+            if "/" not in name and (name.endswith(".safetensors") or ".safetensors.index." in name):
                 raise InvalidArgument(f"file {name!r} has a name that an export gives to weights")
             data = contents.encode() if isinstance(contents, str) else contents
             shards[name] = Shard(FILE_PREFIX + name, np.frombuffer(data, np.uint8), (0,), (len(data),))

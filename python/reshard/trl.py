@@ -127,14 +127,26 @@ class _Ending(TrainerCallback):
 
     #: That of the last sync.
     _step: int | None = None
+    #: That of the best checkpoint, once a training has ended by loading it.
+    _best_step: int | None = None
 
     def __init__(self, trainer: Any) -> None:
         self._trainer = trainer
         trainer.add_callback(self)
 
+    def on_train_begin(self, *_: Any, **__: Any) -> None:
+        self._best_step = None
+
+    def _step_of_weights(self) -> int:
+        return int(self._trainer.state.global_step if self._best_step is None else self._best_step)
+
     def _save(self, publishings: Sequence[Publishing]) -> None:
         """It waits for no engine, so that a dead one can't fail a training that is complete."""
-        trainer, step = self._trainer, self._trainer.state.global_step
+        trainer = self._trainer
+        if trainer.args.load_best_model_at_end and (folder := trainer.state.best_model_checkpoint):
+            # `best_global_step` may be that of an evaluation which saved nothing.
+            self._best_step = int(Path(folder).name.rpartition("-")[2])
+        step = self._step_of_weights()
         is_published = self._step == step and not trainer.args.load_best_model_at_end
         # TRL syncs only for a new step, which neither the best model nor another `train()` need bring.
         self._step, trainer._last_loaded_step = None, -1
@@ -176,7 +188,7 @@ class _Sender(_Ending):
         self._dtype: torch.dtype = getattr(torch, server["model_config"]["dtype"].removeprefix("torch."))
 
     def send_weights(self) -> None:
-        self._engine.send_weights(step := self._trainer.state.global_step)
+        self._engine.send_weights(step := self._step_of_weights())
         self._step = step
 
     def on_train_end(self, *_: Any, **__: Any) -> None:
@@ -240,8 +252,8 @@ class _FleetSender(_Ending):
             publishing.close()
 
     def send(self) -> None:
-        versions = [it.commit(self._trainer.state.global_step) for it in self._publishings]
-        first, self._step = self._publishings[0], self._trainer.state.global_step
+        versions = [it.commit(self._step_of_weights()) for it in self._publishings]
+        first, self._step = self._publishings[0], self._step_of_weights()
 
         def wait() -> None:
             for fleet, version in zip(self._fleets, versions, strict=True):

@@ -5,10 +5,12 @@ import shlex
 from functools import partial
 
 import pytest
+import torch
 import transformers
 
 import reshard
 from reshard._engines.settings import Settings
+from reshard.torch import Publisher
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -78,3 +80,28 @@ def test_the_longest_context_is_compared_only_if_rope_computes_with_it(tmp_path)
     compare_llamas(tmp_path, {}, longer)
     with pytest.raises(reshard.InvalidArgument, match="max_position_embeddings=9000"):
         compare_llamas(tmp_path, {"rope_parameters": dynamic}, {"rope_parameters": dynamic} | longer)
+
+
+def test_a_layer_in_a_folder_of_its_own_must_be_the_engines(store, model, tmp_path, monkeypatch):
+    def check(changes):
+        files = {name: it for name, it in (own | changes).items() if it is not None}
+        Publisher(store, model, {"w": torch.ones(1)}, files=files).publish().wait()
+        settings.check(store, model, store.info(model), None)
+
+    live, layer, pooling = transformers.BertConfig(), "2_Dense/model.safetensors", "1_Pooling/config.json"
+    own = {"config.json": live.to_json_string(), layer: "one", pooling: '{"mean": true}'}
+    own["modules.json"] = '[{"path": ""}, {"path": "1_Pooling"}, {"path": "2_Dense"}]'
+    for name, text in own.items():
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        (tmp_path / name).write_text(text)
+    settings = Settings(live, str(tmp_path), None)
+    for same in (
+        {},
+        {pooling: '{"mean":true}', "other/config.json": "{}"},
+        {"modules.json": None, layer: None},
+    ):
+        check(same)
+    for name, other in ((layer, None), (pooling, '{"mean": false}'), (layer, "two")):
+        with pytest.raises(reshard.InvalidArgument, match=f"its {name} isn't"):
+            check({name: other})
+    follow_the_advice(monkeypatch, partial(check, {layer: "two"}), layer)

@@ -19,6 +19,7 @@ from reshard._info import file_size
 from reshard._torch.hf.pretrained import CODE_HASHES, CONFIG, hashes_of
 from reshard._torch.peft.adapters import BASE_CONFIG
 
+from . import modules as _modules
 from .allowances import refuse_unless_allowed
 from .fingerprint import fingerprint_of
 from .forms import folder_of
@@ -57,11 +58,13 @@ class Settings:
         self._live, self.files = live, VersionFiles()
         self._saved: dict[str, Any] | None = None
         self._code: dict[str, str] = {}
+        self._modules: dict[str, str] = {}
         # A later export may replace these files. Some formats of checkpoint have none.
         with contextlib.suppress(OSError, ValueError):
             folder = folder_of(checkpoint, revision)
             self._saved = _parsed((folder / CONFIG).read_bytes())
             self._code = hashes_of({it.name: it.read_bytes() for it in folder.glob(CODE)})
+            self._modules = _modules.in_folder(folder)
         #: The last version that has passed, and its config and code.
         self._passed: tuple[str, int, str] | None = None
         self._passed_files: dict[str, bytes] = {}
@@ -76,8 +79,10 @@ class Settings:
             return
         sizes: dict[str, int] = getattr(info.tensors, "file_sizes", {})
         code = [it.removeprefix(FILE_PREFIX) for it in fnmatch.filter(sizes, FILE_PREFIX + CODE)]
-        contents = self.files.read(store, model, info, [CONFIG, *code], timeout)
+        layers = _modules.files_among(it.removeprefix(FILE_PREFIX) for it in sizes)
+        contents = self.files.read(store, model, info, [CONFIG, *code, *layers], timeout)
         if contents != self._passed_files:
+            _modules.refuse_others({it: contents[it] for it in layers}, self._modules, info.version)
             self._compare(contents[CONFIG], info.version, {it: contents[it] for it in code})
         self._passed, self._passed_files = (model, info.version, fingerprint_of(info)), contents
 

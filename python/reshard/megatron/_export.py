@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import contextlib
 import copy
+import itertools
+import operator
 import sys
 from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType
@@ -13,6 +15,19 @@ import torch
 from megatron.bridge.models.conversion.param_mapping import MegatronParamMapping
 
 from reshard import InvalidArgument
+
+CONVERSION = "megatron.bridge.models.conversion."
+#: Bridge's modules import functions from these.
+PACKAGES = (
+    "megatron",
+    "torch",
+    "transformers",
+    "huggingface_hub",
+    "safetensors",
+    "rich",
+    "typing_extensions",
+)
+_VALUES = operator.methodcaller("values")
 
 
 class Export:
@@ -33,6 +48,16 @@ class Export:
             raise InvalidArgument(f"the bridge can't convert this model: {error}") from error
         self.own = [at for at, task in enumerate(self.tasks) if task.param_weight is not None]
         self.current: int | None = None
+        owners = [bridge, bridge._model_bridge]
+        kinds = {base for it in (*owners, *(it.mapping for it in self.tasks)) for base in type(it).__mro__}
+        homes = {it.__module__ for it in kinds if it.__module__.startswith("megatron.")}
+        modules = [
+            it for name, it in list(sys.modules.items()) if name in homes or name.startswith(CONVERSION)
+        ]
+        self._holders = [*owners, *kinds, *modules]
+        self._hooks = [it.export_hook for it in self.tasks if _is_others(it.export_hook)]
+        self._members: list[Any] = []
+        self._others: list[object] = []
 
     def run(
         self, positions: Iterable[int], tensor_at: Callable[[int], torch.Tensor], *, across_stages: bool
@@ -53,13 +78,14 @@ class Export:
                 self.chunks, show_progress=False, conversion_tasks=tasks(), merge_adapter_weights=False
             )
 
-    def has_others_code(self) -> bool:
-        """Whether the bridge, a mapping or a hook has a function that isn't from Bridge's release."""
-        owners = [self._bridge, self._bridge._model_bridge]
-        kinds = {type(it) for it in owners} | {type(it.mapping) for it in self.tasks}
-        holders = [*owners, *{base for it in kinds for base in it.__mro__}]
-        members = (it for holder in holders for it in vars(holder).values())
-        return any(map(_is_others, members)) or any(_is_others(it.export_hook) for it in self.tasks)
+    def others_code(self) -> list[object]:
+        """What isn't from Bridge's release among its hooks, and in its classes and their modules."""
+        members = list(
+            filter(callable, itertools.chain.from_iterable(map(_VALUES, map(vars, self._holders))))
+        )
+        if members != self._members:
+            self._members, self._others = members, list(filter(_is_others, members))
+        return self._others + self._hooks
 
     def forget_tensors(self) -> None:
         """Offloading may replace the parameters, and must then free them."""
@@ -71,7 +97,7 @@ def _is_others(member: object) -> bool:
     """It goes by a function's globals, since `functools.wraps` copies its module's name."""
     if (scope := getattr(member, "__globals__", None)) is not None:
         package = scope.get("__name__", "").partition(".")[0]
-        if package not in ("megatron", "torch") and package not in sys.stdlib_module_names:
+        if package not in PACKAGES and package not in sys.stdlib_module_names:
             return True
     inner = (getattr(member, it, None) for it in ("__wrapped__", "__func__", "func"))
     return any(_is_others(it) for it in inner if isinstance(it, FunctionType))

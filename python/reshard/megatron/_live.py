@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 from operator import getitem
 from typing import Any
 
@@ -15,8 +16,9 @@ from reshard._torch.tensors.offloading import refuse_offloaded
 from reshard._torch.tensors.state import Scan
 from reshard._torch.tensors.tracing import Alone, Communicates
 
+from ._gathers import Gathers
 from ._recording import Recording
-from ._settings import check_plain
+from ._settings import check_plain, meaning_of
 
 AGAIN = "call reshard.megatron.source again on every rank, and make a new Publisher"
 
@@ -42,18 +44,31 @@ class Live:
         }
         self._computed, self._computes = recording.computed, bool(recording.computed or recording.made)
         self._buffers: dict[str, torch.Tensor] = {}
-        self._marks = _native.Marks([])
+        self._marks, self._gathers = _native.Marks([]), Gathers(())
+        self._meanings = [meaning_of(it) for it in export.chunks]
+        self._first_meanings = copy.deepcopy([it() for it in self._meanings])
+        self._first_code = export.others_code()
         export.forget_tensors()
 
     def __call__(self) -> Mapped:
         if self._children != self._first_children:
             raise InvalidArgument(f"one of the model's layers was replaced; {AGAIN}", code="tensors_changed")
+        for now, first in zip((it() for it in self._meanings), self._first_meanings, strict=True):
+            if now != first:
+                name = min(it for it in now if now[it] != first[it])
+                raise InvalidArgument(f"the model's {name} has changed; {AGAIN}", code="tensors_changed")
+        if self._export.others_code() != self._first_code:
+            raise InvalidArgument(
+                f"a hook or a function of Bridge was replaced; {AGAIN}", code="tensors_changed"
+            )
         found = list(map(getitem, self._holders, self._attributes))
         tensors = dict(zip(self._keys, found, strict=True))
         if not self._marks.fit(found):
             marks = _native.Marks(found)
             self._check(tensors)
-            self._marks = marks
+            # DDP moves the parameters into its buffers, so a wrapper that came later shows here too.
+            self._marks, self._gathers = marks, Gathers(found)
+        self._gathers.check_ended()
         if self._computes:
             tensors |= self._compute(tensors)
         return Mapped(tensors, self._plan)

@@ -64,7 +64,7 @@ class Recording:
 
     def samples(self) -> list[int]:
         """Tasks that between them have each way in which any of this rank's tensors is converted."""
-        if self.export.has_others_code():
+        if self.export.others_code():
             # It may treat the values of any one tensor otherwise than its stand-in.
             return sorted(set().union(*(it.inputs for it in self.results.values())))
         found: dict[Hashable, set[int]] = {}

@@ -6,7 +6,7 @@ import dataclasses
 import os
 import re
 import warnings
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import megatron.bridge
@@ -27,10 +27,15 @@ SETTINGS_OF_MEANING = re.compile(
     # Norms and residuals
     normalization | layernorm_(epsilon|zero_centered_gamma) | apply_residual_connection_post_layernorm
     | use_mup | enable_mhc_connections | share_embeddings_and_output_weights | add_(bias_linear|qkv_bias)
+    | mhc_(sinkhorn_iterations|norm_eps_inside_sqrt|learned_output_contract) | wide_residual | mtp_hsm
     # Attention
     | num_(attention_heads|query_groups) | kv_channels | qk_(layernorm|l2_norm) | attention_output_gate
     | softmax_(scale|type) | attn_logit_softcapping | window_(size|attn_skip_freq)
-    | dsa_indexer_(rope_interleaved|scoring_relu|topk)
+    | dsa_indexer_(mode|rope_interleaved|scoring_relu|topk(_freq)?|skip_topk_offset|k_norm_epsilon)
+    | dsa_indexer_kpool(_always_select_tail)? | csa_.* | attention_latent_norm_epsilon
+    # Sizes of which a tensor's shape shows only a sum or a product
+    | (qk_pos_emb|v)_head_dim | output_projection_groups | linear_(num_(key|value)_heads|(key|value)_head_dim)
+    | mamba_(state_dim|head_dim|num_groups) | gdp_(g_clamp_value|num_householder)
     # Positions
     | position_embedding_type | rotary_(base|percent|interleaved|scaling_factor) | no_rope_freq
     | rope_(type|scaling|scaling_factor) | seq_len_interpolation_factor | mrope_section | yarn_.*
@@ -39,12 +44,15 @@ SETTINGS_OF_MEANING = re.compile(
     | gated_linear_unit | glu_linear_offset | activation_func(_.*clamp.*)?
     | moe_(apply_probs_on_input|shortcut_connection|shared_expert_gate|num_hash_layers)
     | moe_router_(topk|topk_scaling_factor|score_function|pre_softmax|num_groups|group_topk)
-    | moe_router_enable_expert_bias
+    | moe_router_(enable_expert_bias|topk_limited_devices|load_balancing_type)
+    | moe_(shortcut_post_norm|use_norm_before_up_proj)
     """,
     re.VERBOSE,
 )
 #: Megatron works these out if Bridge leaves them open.
 DERIVED = ("kv_channels", "num_query_groups")
+#: Other ways of balancing only add a loss.
+ROUTINGS = ("sinkhorn", "quantile_balancing")
 #: A model is given these as arguments, so its config may lack them.
 ARGUMENTS = (
     "position_embedding_type",
@@ -71,6 +79,9 @@ def checked_chunks(model_chunks: object, bridge: Any) -> list[Any]:
     if bridge.export_weight_dtype == "fp8":
         raise InvalidArgument("the bridge exports FP8; give it bf16, and give the Publisher `quantize`")
     for chunk in chunks:
+        # `Float16Module` casts a router's bias, and the router's next use would cast it back.
+        for router in (it for it in chunk.modules() if hasattr(it, "_maintain_float32_expert_bias")):
+            router._maintain_float32_expert_bias()
         for key, parameter in chunk.named_parameters():
             check_plain(key, parameter)
             if ".adapter." in key:
@@ -92,6 +103,16 @@ def check_settings(chunks: list[Any], bridge: Any) -> None:
     for chunk in chunks:
         _check_interleaving(chunk.config)
         _check_config(chunk, expected)
+
+
+def meaning_of(chunk: Any) -> Callable[[], dict[str, object]]:
+    """A quick look at the settings that `check_settings` has compared."""
+    names = [it for it in vars(chunk.config) if SETTINGS_OF_MEANING.fullmatch(it) or it in INTERLEAVING]
+    arguments = [it for it in ARGUMENTS if hasattr(chunk, it)]
+    return lambda: (
+        {it: _comparable(it, getattr(chunk.config, it)) for it in names}
+        | {f"own {it}": getattr(chunk, it) for it in arguments}
+    )
 
 
 def check_plain(key: str, tensor: torch.Tensor) -> None:
@@ -146,8 +167,10 @@ def _check_config(chunk: Any, expected: Any) -> None:
     for field in (it for it in dataclasses.fields(config) if it.name not in known):
         default = field.default if field.default_factory is dataclasses.MISSING else field.default_factory()
         wanted[field.name] = getattr(expected, field.name, default)
+    if wanted.get(latent := "attention_latent_norm_epsilon", 0) is None:
+        wanted[latent] = expected.layernorm_epsilon
     for name, value in wanted.items():
-        if _comparable(found.get(name, value)) != _comparable(value):
+        if _comparable(name, found.get(name, value)) != _comparable(name, value):
             raise InvalidArgument(
                 f"the model has {name}={found[name]!r}, and its bridge knows only {value!r}, so the exported "
                 "weights could mean something else; change the setting, or make the bridge from a config "
@@ -155,6 +178,8 @@ def _check_config(chunk: Any, expected: Any) -> None:
             )
 
 
-def _comparable(value: object) -> object:
+def _comparable(name: str, value: object) -> object:
     """A config that was read from YAML has lists for tuples, and a provider may make functions anew."""
+    if name == "moe_router_load_balancing_type":
+        return value if value in ROUTINGS else None
     return tuple(value) if isinstance(value, list) else getattr(value, "__qualname__", value)

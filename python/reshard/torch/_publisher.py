@@ -19,7 +19,9 @@ from reshard._closing import ClosingAfterCommits
 from reshard._shard import examine
 from reshard._torch.hf.model_files import ModelFiles
 from reshard._torch.hf.naming import Names, scanner
+from reshard._torch.hf.precision import KeptInF32
 from reshard._torch.hf.pretrained import Family
+from reshard._torch.hf.stages import Told, tell
 from reshard._torch.peft.adapters import Adapters
 from reshard._torch.peft.base_model import TrainersBase, trained_keys
 from reshard._torch.peft.digests import Digests, Parts, joined
@@ -39,6 +41,7 @@ from reshard._torch.streams.yielded import Copies, OfAModel, Survey
 from reshard._torch.tensors import names as _names
 from reshard._torch.tensors.binding import Binding
 from reshard._torch.tensors.dtypes import CASTABLE, BySource
+from reshard._torch.tensors.finite import check_first_step
 from reshard._torch.tensors.frozen import declarations
 from reshard._torch.tensors.offloading import named, refuse_offloaded, with_elements
 from reshard._torch.tensors.state import Entry, Scan, Source, resolve_source, scan_of
@@ -57,6 +60,7 @@ class _Agreed(NamedTuple):
     series: int
     #: This rank's part of an adapter's base, and what the ranks made of theirs.
     base: tuple[Parts, Digests]
+    told: Told
 
 
 class _Past(NamedTuple):
@@ -99,8 +103,8 @@ class Publisher(ClosingAfterCommits):
             looked at here, and on every publish. What `state_dict()` returned is refused.
         group: The ranks that hold the model between them. The default is all ranks, or this process if
             torch.distributed isn't initialised.
-        store_as: A dtype to cast every f32, bf16 and f16 tensor to, or a function that gives a tensor's name
-            a dtype or None.
+        store_as: A dtype to cast the f32, bf16 and f16 tensors to, apart from those that the model keeps in
+            f32, such as a router's bias. Or a function that gives a tensor's name a dtype or None.
         names: "checkpoint" publishes the names, shapes and config that the model's `save_pretrained` would.
         merge_lora: Publish a PEFT model as its base model with the LoRA merged in. The model doesn't change.
         quantize: "fp8-block", "fp8-channel", "mxfp8", "mxfp4", "nvfp4", "int4" or a checkpoint's
@@ -144,6 +148,8 @@ class Publisher(ClosingAfterCommits):
         self._binding: Binding | None = None
         self._copies: Copies | None = None
         self._quantiser: Quantiser | None = None
+        #: The entries of the first step, until that has been searched for what the store can't judge.
+        self._unchecked: Mapping[str, Entry] | None = None
         #: The tensors that were trained when the adapter was last checked.
         self._trained: set[str] = set()
         self._base: TrainersBase | None = None
@@ -160,6 +166,7 @@ class Publisher(ClosingAfterCommits):
 
         def prepare(survey: Survey | None = None) -> tuple[_Past, str | None]:
             _check_store_as(store_as)
+            self._kept = KeptInF32(store_as)
             trusts_base = flag("trust_base", trust_base)
             self._trusts_config = flag("trust_config", trust_config)
             self._refuses_divergence = not flag("allow_nonfinite", allow_nonfinite)
@@ -192,18 +199,20 @@ class Publisher(ClosingAfterCommits):
         if last is not None and would_continue and not relaunch:
             # Only this rank has had an error, for a skipped publish. The others are in no collective.
             prepare(last.survey)
-            launch, self._aliases, survey, totals, series, base = last
+            launch, self._aliases, survey, totals, series, base, told = last
             self._keep_base(*base)
-            self._bind_first(*self._quantise(totals, *self._settle(looks.pop())), team.size)
+            self._bind_first(*self._quantise(totals, *self._settle(looks.pop(), told)), team.size)
         else:
             call = team.call(f"Publisher() of model {name!r}", timeout)
             pasts, wholes = zip(*call.agree(prepare), strict=True)
             launch, look = _next_launch(pasts), looks.pop()
             survey = look.shared_with(wholes, team.rank) if isinstance(look, Survey) else None
-            call.agree(lambda: settled.append(self._settle(survey or look)))
+            config = self._files.config_text()
+            told = tell(call, None if isinstance(look, Survey) else look[0], self._kept, config, team.size)
+            call.agree(lambda: settled.append(self._settle(survey or look, told)))
             totals, base = None, self._agree_on_base(call) if any(it.has_base for it in pasts) else ({}, {})
             if (scheme := _common_scheme(pasts)) is not None:
-                totals = agree_on_totals(call, scheme, *settled[0], pasts[0].family)
+                totals = agree_on_totals(call, scheme, *settled[0], pasts[0].family, config)
                 call.agree(lambda: settled.append(self._quantise(totals, *settled.pop())))
             is_collective = any(it.gathers for it in pasts) or (totals is not None and totals.is_collective)
             series = 1 + zlib.crc32(pasts[0].drawn.encode()) if is_collective else 0
@@ -212,7 +221,7 @@ class Publisher(ClosingAfterCommits):
                 call, {it: self._memory(it, entry) for it, entry in entries.items()}
             )
             call.agree(lambda: self._bind_first(scan, entries, team.size))
-        _agreed[key] = _Agreed(launch, self._aliases, survey, totals, series, base)
+        _agreed[key] = _Agreed(launch, self._aliases, survey, totals, series, base, told)
         self._exchange = Exchange(name, team, series)
         binding = self._binding
         assert binding is not None
@@ -274,6 +283,9 @@ class Publisher(ClosingAfterCommits):
             if self._quantiser is not None:
                 self._quantiser.quantise(scan, call)
             self._binding.download(scan)
+            if self._unchecked is not None:
+                check_first_step(scan, self._unchecked, self._dtypes)
+                self._unchecked = None
             return self._binding
         except BaseException as error:
             self._writer._fail_publish(error, step)
@@ -293,9 +305,13 @@ class Publisher(ClosingAfterCommits):
         self._scanner({}, None)
         return survey or Survey.of(found)
 
-    def _settle(self, look: Survey | tuple[Scan, dict[str, Entry]]) -> tuple[Scan, dict[str, Entry]]:
+    def _settle(
+        self, look: Survey | tuple[Scan, dict[str, Entry]], told: Told
+    ) -> tuple[Scan, dict[str, Entry]]:
+        self._kept.names = told.kept
+        self._files.add_stages([] if self._rank else told.stages)
         if not isinstance(look, Survey):
-            return look
+            return (look[0], self._entries(look[0])) if self._kept.names else look
         self._copies = Copies(look)
         scan = self._scan_of(self._copies)
         return scan, self._entries(scan)
@@ -342,6 +358,7 @@ class Publisher(ClosingAfterCommits):
     def _bind_first(self, scan: Scan, entries: dict[str, Entry], world_size: int) -> None:
         """It finds the mistakes that would keep this rank from opening its writer, and the others waiting."""
         self._stored = [it for it in entries if it not in self._aliases]
+        self._unchecked = {} if self._refuses_divergence else None
         self._binding = self._bind(scan, entries)
         self._had_elements = with_elements(named(scan))
         arrays = examine(self._binding.shards, writable=False)
@@ -416,6 +433,7 @@ class Publisher(ClosingAfterCommits):
         entries = scan.entries()
         chosen: dict[str, Entry] = {}
         self._dtypes: dict[str, torch.dtype | None] = {}
+        self._kept.look_at(scan.keyed_by)
         for key, name in _names.unwrapped(entries, scan.module).items():
             entry = entries[key]
             # An empty shard can't show whether it is tied, so the ranks with elements speak for the tensor.
@@ -436,6 +454,7 @@ class Publisher(ClosingAfterCommits):
             if self._memory(alias, entries[alias]) != self._memory(name, entries[name])
         )
         stored = {name: entries[name] for name in self._stored}
+        self._unchecked = None if self._unchecked is None else stored
         return Binding(
             scan,
             stored,
@@ -451,7 +470,9 @@ class Publisher(ClosingAfterCommits):
             return self._store_as.dtype_of(name, sources)
         if callable(self._store_as):
             return self._store_as(name)
-        return self._store_as if scan.tensors[entry.locals[0].position].dtype in CASTABLE else None
+        position = entry.locals[0].position
+        is_cast = scan.tensors[position].dtype in CASTABLE and not self._kept.has(name, scan.key(position))
+        return self._store_as if is_cast else None
 
 
 def _check_store_as(store_as: object) -> None:

@@ -17,6 +17,7 @@ from reshard._files import FILE_PREFIX
 from reshard._info import file_size
 from reshard._torch.device.devices import make_ready, refuse_unmapped
 from reshard._torch.hf.keys import Keys, match
+from reshard._torch.hf.precision import rounded_in
 from reshard._torch.peft.adapters import ACTIVE, ALL_CONFIGS, LAYERS, ONE_CONFIG, Adapters
 from reshard._torch.peft.base_model import WorkersBase
 from reshard._torch.peft.digests import BASE_DIGESTS
@@ -104,6 +105,7 @@ class Target:
         mirror: bool,
     ) -> None:
         self._store, self._model, self._cast, self._strict = store, model, cast, strict
+        self._rounded: set[str] = set()
         self._scanner, self._mirror = scanner, mirror
         self.last_read: LastRead | None = None
         #: The seconds that the last staged version has spent in `preload`, and in `check_tensors`.
@@ -364,12 +366,13 @@ class Target:
         return self._open
 
     def _options(self, name: str) -> dict[str, bool]:
-        return {"cast": bool(self._cast(name))}
+        return {"cast": name in self._rounded or bool(self._cast(name))}
 
     def _casts(self, scan: Scan, keys: Keys, info: Info | None) -> bool:
         return info is not None and any(
             name_of(scan.tensors[position].dtype) != info.tensors[name].dtype
-            for name in filter(self._cast, keys.read)
+            for name in keys.read
+            if self._options(name)["cast"]
             for position, _ in keys.read[name].locals
         )
 
@@ -400,6 +403,7 @@ class Target:
         entries = look.scan.entries()
         refuse_mapped_twice(look.written())
         keys = match(look.scan, entries, info, look.offered)
+        self._rounded = rounded_in(look.scan, keys.read)
         adapters, lone_adapter = Adapters(look.scan.live), look.scan.lone_adapter()
         file = ALL_CONFIGS if lone_adapter is None else ONE_CONFIG
         files = (file, LAYERS, ACTIVE, BASE_DIGESTS) if self._strict else (file, LAYERS)

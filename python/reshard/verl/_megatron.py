@@ -39,6 +39,17 @@ def shards_of(engine: Any, timeout: float | None, *, quantises: bool = False) ->
 
     def loaded_shards() -> Any:
         load()
+        finish_gathers(engine)
         return shards()
 
     return loaded_shards
+
+
+def finish_gathers(engine: Any) -> None:
+    """With `overlap_param_gather`, a step leaves gathering to the next forward pass. All ranks call it."""
+    for chunk in engine.module if engine.engine_config.strategy == "megatron" else ():
+        if getattr(getattr(chunk, "ddp_config", None), "overlap_param_gather", False):
+            from verl.utils.megatron_utils import load_megatron_model_to_gpu
+
+            load_megatron_model_to_gpu([chunk], load_grad=False)
+            chunk.start_param_sync(force_sync=True)

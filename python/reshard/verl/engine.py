@@ -115,6 +115,7 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
             else:
 
                 def source() -> Any:
+                    _megatron.finish_gathers(engine)
                     exported = _iter_engine_params(engine, layered_summon=self.layered_summon)
                     # A quantiser's scales are f32 matrices, and must stay so.
                     return exported if _quantises(engine) else precision.cast(exported)

@@ -7,11 +7,11 @@ f32 would lose bits. So only the matrices of plain layers and of experts are cas
 
 from __future__ import annotations
 
-import re
 from collections.abc import Iterable, Iterator, Mapping
 
 import torch
 
+from reshard._torch.hf.precision import any_of, kept_in_f32
 from reshard._torch.tensors.dtypes import BySource
 
 #: Layers that several families compute in f32: routers of experts, indexers and hyper-connections.
@@ -23,10 +23,7 @@ class Precision:
 
     def __init__(self, model: torch.nn.Module, dtype: torch.dtype) -> None:
         self._dtype = dtype
-        kept = {
-            it for part in model.modules() for it in getattr(part, "_keep_in_fp32_modules_strict", None) or ()
-        }
-        self._kept = re.compile("|".join([_IN_F32, *map(re.escape, sorted(kept))]))
+        self._kept = any_of([_IN_F32, *kept_in_f32(model, dtype)])
         self._buffers = {_ending(name) for name, _ in model.named_buffers()}
 
     def cast(self, tensors: Iterable[tuple[str, torch.Tensor]]) -> Iterator[tuple[str, torch.Tensor]]:

@@ -22,6 +22,7 @@ from torch_sync.ranks import Ranks, same_bits
 
 import reshard
 import reshard.megatron
+from reshard.megatron._export import CONVERSION
 from reshard.megatron._settings import check_settings
 from reshard.torch import Publisher, Subscriber, iter_weights
 from reshard.verl._megatron import shards_of
@@ -306,6 +307,80 @@ def test_a_hook_for_one_tensor_is_followed_computed_or_refused(ranks, model):
     ranks.run(with_hooks, model)
 
 
+def changes(store, model: str) -> None:
+    from megatron.core.transformer.module import Float16Module
+
+    with parallel(tp=2):
+        bridge = bridge_of("Glm4Moe", num_nextn_predict_layers=0)
+        (bare,) = build(bridge)
+        randomise(bridge, [wrapped := Float16Module(bare.config, bare)], 1)
+        source = reshard.megatron.source(wrapped, bridge)
+        with Publisher(store, model, source) as publisher, torch.no_grad():
+            publisher.publish(step=0).wait()
+            bare.decoder.layers[1].mlp.router._maintain_float32_expert_bias()
+            bare.config.no_sync_func = contextlib.nullcontext
+            publisher.publish(step=1).wait()
+        for change, message in [
+            (
+                mock.patch.object(bare.config, "layernorm_zero_centered_gamma", True),
+                "zero_centered_gamma has changed",
+            ),
+            (hooked(bridge, "lm_head.weight", lambda it, _: it * 2), "a hook or a function"),
+            (
+                mock.patch(f"{CONVERSION}param_mapping.split_qkv_weights", lambda: None),
+                "a hook or a function",
+            ),
+        ]:
+            with change, pytest.raises(reshard.InvalidArgument, match=message):
+                source()
+            source()
+
+
+def test_a_publish_notices_a_changed_setting_or_hook_and_takes_a_routers_own_cast(ranks, model):
+    ranks.run(changes, model)
+
+
+def overlap(store, model: str) -> None:
+    from megatron.core.distributed import DistributedDataParallel
+    from megatron.core.distributed import DistributedDataParallelConfig as Config
+    from megatron.core.transformer.module import Float16Module
+
+    def step() -> None:
+        wrapper.zero_grad_buffer()
+        wrapper(torch.arange(16)[None], torch.arange(16)[None], None).float().square().mean().backward()
+        wrapper.finish_grad_sync()
+        # A distributed optimiser changes only its rank's share.
+        for buffer in wrapper.buffers:
+            buffer.param_data.chunk(dist.get_world_size())[dist.get_rank()].add_(1)
+
+    verl = {"verl.utils.megatron_utils": SimpleNamespace(load_megatron_model_to_gpu=mock.Mock())}
+    with parallel(), mock.patch("torch.cuda.current_stream"), pytest.MonkeyPatch.context() as patch:
+        for name, module in verl.items():
+            patch.setitem(sys.modules, name, module)
+        randomise(bridge := bridge_of("Llama"), chunks := build(bridge), 1)
+        cast = Float16Module(chunks[0].config, chunks[0])
+        source = reshard.megatron.source(chunks, bridge)
+        settings = Config(overlap_grad_reduce=True, overlap_param_gather=True, use_distributed_optimizer=True)
+        wrapper = DistributedDataParallel(chunks[0].config, settings, cast)
+        source()
+        step()
+        for _ in ("before the gather", "during it"):
+            with pytest.raises(reshard.InvalidArgument, match="start_param_sync"):
+                source()
+            wrapper.start_param_sync(force_sync=_ == "during it")
+        source()
+        engine = SimpleNamespace(module=[wrapper], bridge=bridge, peft_cls=None, _qat_enabled=False)
+        engine.engine_config = SimpleNamespace(strategy="megatron")
+        with Publisher(store, model, shards_of(engine, None)) as publisher:
+            step()
+            publisher.publish(step=1).wait()
+        assert_stored(store, model, exported(bridge, chunks))
+
+
+def test_parameters_that_wait_for_their_gather_are_refused_and_verl_gathers_them(ranks, model):
+    ranks.run(overlap, model)
+
+
 def refusals(_) -> None:
     def refused(message: str, chunks, bridge) -> None:
         with pytest.raises(reshard.InvalidArgument, match=message):
@@ -317,6 +392,14 @@ def refusals(_) -> None:
         for setting in ("rotary_interleaved", "layernorm_zero_centered_gamma"):
             with mock.patch.object(chunk.config, setting, True):
                 refused(f"has {setting}=True", chunk, bridge)
+        for setting, value in (
+            ("moe_router_load_balancing_type", "sinkhorn"),
+            ("mhc_sinkhorn_iterations", 3),
+        ):
+            with mock.patch.object(chunk.config, setting, value):
+                refused(f"has {setting}={value!r}", chunk, bridge)
+        with mock.patch.object(chunk.config, "moe_router_load_balancing_type", ["aux_loss", "seq_aux_loss"]):
+            check_settings([chunk], bridge)
         with mock.patch.multiple(chunk.config, dense_grouped_gemm=True, use_transformer_engine_op_fuser=True):
             refused("rows by 32, and Bridge would export them as if by None", chunk, bridge)
         with mock.patch.multiple(chunk.config, **INTERLEAVED):

@@ -15,17 +15,21 @@ import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 import every_family
 import torch
 from conftest import COMMAND, running
 
 import reshard
+from reshard._torch.quantising import loadable
 from reshard.torch import Publisher
 
 from . import loaders
 
 PRESETS = ["fp8-block", "fp8-channel", "mxfp8"]
+#: Other sizes than a tiny model's can leave any layer plain. Here all of one block's are, under this word.
+WITH_PLAIN_BLOCKS = ["fp8-block .0.", "fp8-block .1."]
 _YARN = {"rope_type": "yarn", "rope_theta": 1e4, "factor": 2.0, "original_max_position_embeddings": 2048}
 _DEEPSEEK = {"rope_parameters": _YARN, "moe_layer_freq": 1, "scoring_func": "softmax"}
 #: Settings that makers' configs have and engines need, and that transformers' defaults lack.
@@ -94,7 +98,14 @@ def _outcome(engine, plain: dict[str, torch.Tensor], folder: Path) -> str:
     return "right" if any(it.itemsize == 1 for it in model.parameters()) else "not quantised"
 
 
-def sweep(kind: str, name: str, folder: Path, families: list[str]) -> Iterator[tuple[str, str, str]]:
+def _leaving_plain(words: list[str]):
+    loads = loadable._loads
+    return mock.patch.object(loadable, "_loads", lambda *it: loads(*it) and not any(map(it[1].count, words)))
+
+
+def sweep(
+    kind: str, name: str, folder: Path, families: list[str], presets=PRESETS
+) -> Iterator[tuple[str, str, str]]:
     """Each family and preset, with how its export compares with the engine's load of the plain one."""
     engine = getattr(loaders, kind)()
     # This fills new tensors with NaN, so that one which no loader writes shows.
@@ -107,9 +118,11 @@ def sweep(kind: str, name: str, folder: Path, families: list[str]) -> Iterator[t
             except Exception as error:
                 yield family, "plain", f"fails: {error!r}"
                 continue
-            for preset in PRESETS:
+            for preset in presets:
+                quantize, *words = preset.split()
                 try:
-                    exported = export(store, name, trainer, preset, folder)
+                    with _leaving_plain(words):
+                        exported = export(store, name, trainer, quantize, folder)
                 except reshard.InvalidArgument:
                     yield family, preset, "refused"
                 else:
@@ -126,12 +139,12 @@ def apart(function, *arguments):
         return pool.submit(function, *arguments).result()
 
 
-def not_right(kind: str, name: str, folder: Path, families: list[str]) -> dict[tuple[str, str], str]:
-    return apart(_not_right, kind, name, folder, families)
+def not_right(kind: str, name: str, folder: Path, *families_and_presets) -> dict[tuple[str, str], str]:
+    return apart(_not_right, kind, name, folder, *families_and_presets)
 
 
 if __name__ == "__main__":
     with running(2), tempfile.TemporaryDirectory() as place:
         chosen = sys.argv[2:] or sorted(every_family.CLASSES.keys() - TOO_LARGE)
-        for row in sweep(sys.argv[1], "sweep", Path(place, "export"), chosen):
+        for row in sweep(sys.argv[1], "sweep", Path(place, "export"), chosen, PRESETS + WITH_PLAIN_BLOCKS):
             print("SWEPT", *(it.replace("\n", " ")[:200] for it in row), flush=True)

@@ -22,3 +22,7 @@ def test_vllm_loads_each_preset_as_the_trainers_model(store, model, tmp_path):
     families = ["gemma3n_text", "glm4v", "glm_ocr", "internvl", "minimax_m2", "qwen3_5_moe", "minicpm3"]
     found = sweep.not_right("Vllm", model, tmp_path / "export", [*families, "mistral3"])
     assert found == {("minicpm3", "fp8-block"): "refused"}
+
+
+def test_vllm_finds_a_layer_that_stays_plain_under_its_own_name(store, model, tmp_path):
+    assert not sweep.not_right("Vllm", model, tmp_path / "export", ["falcon_h1"], sweep.WITH_PLAIN_BLOCKS)

@@ -116,11 +116,12 @@ def test_training_ends_with_the_trained_model_saved(
     evaluate = trainer.evaluate
     trainer.evaluate = lambda **it: evaluate(**it) | {"eval_step": trainer.state.global_step}
     trainer.train()
-    assert store.info(model).saved and store.info(model).step == 2
+    assert store.info(model).saved and store.info(model).step == (1 if keeps_the_best else 2)
     trained = trainer.model.state_dict()
     assert all(torch.equal(it, trained[name].to(it.dtype)) for name, it in iter_weights(store, model))
     if keeps_the_best:
         trainer.evaluate()
+        assert store.info(model).step == 1
         assert server.version() == str(store.latest(model)) and server.answers_as(trainer.model, [5, 17, 400])
 
 

@@ -131,7 +131,7 @@ def test_what_was_rolled_back_is_not_old(cluster, model, place, delta, undo, val
         for source in (weights(0), diverged):
             Publisher(store, model, source, allow_nonfinite=True).publish().wait()
         publisher = Publisher(store, model, {name: place(it) for name, it in diverged.items()})
-        if fault == "infinite" or (delta and place is not torch.clone):
+        if fault == "infinite":
             publisher.publish().wait()
         if undo == "revert":
             store.revert(model, 1)
@@ -141,6 +141,22 @@ def test_what_was_rolled_back_is_not_old(cluster, model, place, delta, undo, val
         versions = store.versions(model)
         assert_refused(publisher, "b", fault)
         assert store.versions(model) == versions
+
+
+def test_a_nan_that_the_newest_version_has_too_is_refused(store, model, place):
+    source = weights(0)
+    source["b"][0, 0] = math.nan
+    Publisher(store, model, source, allow_nonfinite=True).publish().wait()
+    assert_refused(Publisher(store, model, {name: place(it) for name, it in source.items()}), "b", "NaN")
+
+
+@pytest.mark.parametrize(("value", "store_as"), [(-math.inf, None), (1e6, torch.float16)])
+def test_a_trained_weight_may_not_be_infinite_in_a_first_version(store, model, value, store_as):
+    layer = torch.nn.Linear(4, 4)
+    layer.register_buffer("mask", torch.full((4,), value))
+    Publisher(store, f"{model}-sound", layer, store_as=store_as).publish().wait()
+    layer.weight.data[1, 2] = value
+    assert_refused(Publisher(store, model, layer, store_as=store_as), "weight", "infinite")
 
 
 def test_a_mask_passes_after_a_revert(store, model, place):

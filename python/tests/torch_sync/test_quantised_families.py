@@ -10,10 +10,11 @@ import torch.distributed as dist
 import transformers
 from conftest import COMMAND
 from safetensors.torch import load_file
+from transformers.quantizers.quantizers_utils import should_convert_module
 
 from reshard import InvalidArgument
 from reshard._torch.quantising.loadable import LOADED_AS_LLAMA
-from reshard._torch.quantising.scheme import PRESETS
+from reshard._torch.quantising.scheme import PRESETS, Patterns
 from reshard.torch import Publisher
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -182,9 +183,10 @@ def test_a_llama_whose_scales_sglang_would_drop_is_exported_plain(store, model, 
     assert torch.equal(plain[name], (stored[name].float() * scales).bfloat16())
 
 
-def test_a_dict_with_towers_needs_a_config_that_lists_them(store, model):
+def test_an_unknown_familys_dict_with_towers_needs_a_config_that_lists_them(store, model):
     trainer = every_family.tiny("qwen3_vl")
-    source, files = dict(trainer.named_parameters()), {"config.json": trainer.config.to_json_string()}
+    config = json.dumps(trainer.config.to_dict() | {"model_type": "unknown"})
+    source, files = dict(trainer.named_parameters()), {"config.json": config}
     one_tower = {name: it for name, it in source.items() if "deepstack" not in name}
     for tensors in (source, one_tower):
         with pytest.raises(InvalidArgument, match=r"model\.visual\.blocks.* lists the towers"):
@@ -235,3 +237,106 @@ def test_a_layer_that_fills_no_blocks_stays_plain_with_its_siblings_on_other_ran
     ranks.run(_publish_one_layer_each, model)
     quantised = [name for name, it in store.info(model).tensors.items() if it.dtype == "f8_e4m3"]
     assert quantised == ["layers.0.o_proj.weight"]
+
+
+@pytest.mark.parametrize(
+    ("preset", "key", "entry", "word"),
+    [
+        ("fp8-channel", "ignore", r"re:model\.visual\..*", "visual."),
+        ("fp8-block", "modules_to_not_convert", "model.visual", "visual."),
+        ("fp8-block", "modules_to_not_convert", "model.language_model.layers.*.self_attn", ".self_attn."),
+        ("fp8-block", "modules_to_not_convert", "own_proj", "down_proj"),
+    ],
+)
+def test_a_layer_stays_plain_if_transformers_finds_it_in_the_list(
+    store, model, tmp_path, preset, key, entry, word
+):
+    trainer = every_family.tiny("qwen2_5_vl")
+    # The tower's sizes fill no blocks.
+    config = PRESETS[preset] | {key: [entry, *["visual"] * (word != "visual.")]}
+    tensors, files = every_family.as_a_dict(store, model, trainer)
+    for source, options in ((trainer, {"names": "checkpoint"}), (tensors, {"files": files})):
+        assert every_family.export(store, model, source, config, tmp_path / "export", **options) is None
+        assert {it.dtype for name, it in store.info(model).tensors.items() if word in name} == {"bf16"}
+        assert every_family.fault(trainer, tmp_path / "export", preset) is None
+
+
+def test_patterns_match_as_those_of_transformers_do():
+    layers = ["lm_head", "model.layers.1.mlp.gate", "model.layers.11.mlp.gate_proj", "model.visual.0.fc1"]
+    entries = [
+        "model.layers.1",
+        "model.layers.*.mlp",
+        "mlp.gate",
+        "fc1",
+        "proj",
+        "model.",
+        "lm|model.visual",
+        "layers",
+    ]
+    for entry, layer in ((entry, layer) for entry in entries for layer in layers):
+        assert (layer in Patterns([entry])) != should_convert_module(layer, [entry]), (entry, layer)
+
+
+def test_no_quantised_layers_name_ends_like_a_plain_ones(store, model):
+    source = {f"{name}.weight": torch.ones(128, 128) for name in ("proj", "layers.0.o_proj", "layers.0.fc")}
+    Publisher(
+        store, model, source, quantize="fp8-block", files={"config.json": '{"model_type": "any"}'}
+    ).publish().wait()
+    assert [name for name, it in store.info(model).tensors.items() if it.dtype == "f8_e4m3"] == [
+        "layers.0.fc.weight"
+    ]
+
+
+@pytest.mark.parametrize(
+    ("family", "preset"), [("qwen4_text", "fp8-channel"), ("qwen3_moe", "mxfp8"), ("t5", "fp8-block")]
+)
+def test_a_checkpoints_list_is_followed_for_its_engine_and_a_misread_export_refused(
+    store, model, tmp_path, family, preset
+):
+    config = PRESETS[preset] | {"modules_to_not_convert" if preset == "fp8-block" else "ignore": ["lm_head"]}
+    trainer = every_family.tiny(family)
+    assert (
+        every_family.export(store, model, trainer, config, tmp_path / "export", names="checkpoint")
+        == "as stored"
+    )
+    assert every_family.fault(trainer, tmp_path / "export", preset)
+
+
+def test_a_dict_has_no_linear_layers_that_its_model_lacks(store, model):
+    tensors, files = every_family.as_a_dict(store, model, every_family.tiny("gpt2"))
+    with pytest.raises(InvalidArgument, match="nothing to quantise"):
+        Publisher(store, model, tensors, quantize="fp8-channel", files=files)
+
+
+@pytest.mark.parametrize(
+    ("family", "presets", "as_stored"),
+    [
+        ("qwen3_moe", list(PRESETS), ["nvfp4"]),
+        ("qwen4_text", ["fp8-channel", "mxfp8"], []),
+        ("t5", ["fp8-block", "int4"], ["int4"]),
+        ("qwen2_5_vl", ["fp8-block"], []),
+        ("hy_v4", ["fp8-channel", "mxfp8"], ["fp8-channel"]),
+        ("switch_transformers", ["fp8-block"], ["fp8-block"]),
+    ],
+)
+def test_a_model_and_its_dict_open_in_both_ways_or_only_as_stored(
+    store, model, tmp_path, family, presets, as_stored
+):
+    found = list(every_family.outcomes(store, model, tmp_path / "export", family, presets))
+    assert found == [(it, "as stored" if it in as_stored else "right") for it in presets]
+
+
+def test_a_given_config_gets_scales_and_names_that_engines_leave_as_they_are(store, model, tmp_path):
+    names = ("eh_proj", "self_attn.q_a_proj", "self_attn.o_proj")
+    source = {f"model.layers.2.{it}.weight": torch.randn(128, 128) for it in names}
+    config = {
+        "quant_method": "fp8",
+        "weight_block_size": [128, 128],
+        "ignored_layers": ["q_a_proj", "eh_proj"],
+    }
+    files, folder = {"config.json": '{"model_type": "any"}'}, tmp_path / "export"
+    assert every_family.export(store, model, source, config, folder, files=files) is None
+    scales = load_file(folder / "model.safetensors")["model.layers.2.self_attn.o_proj.weight_scale_inv"]
+    assert scales.frexp().mantissa == 0.5
+    listed = json.loads((folder / "config.json").read_text())["quantization_config"]["ignored_layers"]
+    assert "model.decoder.self_attn.fused_qkv_a_proj" in listed

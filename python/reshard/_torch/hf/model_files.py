@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import json
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import torch
@@ -15,6 +15,7 @@ from reshard._torch.peft.digests import BASE_DIGESTS, Digests, lacking, written
 from reshard._torch.tensors.state import Scan
 
 from .pretrained import CONFIG, GENERATION_CONFIG, Family
+from .stages import united
 
 #: A writer's files keep their sizes, and one rank can't open a new writer alone. So a model's configs end
 #: with this many spaces, into which they can grow.
@@ -39,6 +40,7 @@ class ModelFiles:
         self._sizes: dict[str, int] = {}
         self._dtype: torch.dtype | None = None
         self._settings: object = None
+        self._stages: Sequence[Mapping[str, Any]] = ()
         self._quantisation: Mapping[str, Any] | None = None
         self._for_export: Mapping[str, Any] = {}
         #: Those of the checkpoint that an adapter's config names, and whether its base is another.
@@ -48,6 +50,12 @@ class ModelFiles:
     def add_own(self, scan: Scan, dtype: torch.dtype | None) -> None:
         """Take the files of a model that is stored as `dtype`."""
         self._dtype, self._settings, self._own = dtype, scan.settings(), scan.files(dtype)
+        self.add_stages(self._stages)
+
+    def add_stages(self, stages: Sequence[Mapping[str, Any]]) -> None:
+        """Take what all ranks have `described` of their layers."""
+        self._stages = stages
+        self._own = united(self._own, stages) if stages else self._own
         self._write()
 
     def add_quantisation(self, config: Mapping[str, Any], for_export: Mapping[str, Any]) -> None:
@@ -80,6 +88,11 @@ class ModelFiles:
     def family(self) -> Family | None:
         """The model's kind, if its config is among the files."""
         return Family.of(self._config() or {})
+
+    def config_text(self) -> str | None:
+        """The model's config, if that is among the files."""
+        contents = (self._own | self._given).get(CONFIG)
+        return contents.decode(errors="replace") if isinstance(contents, bytes) else contents
 
     def _config(self) -> dict[str, Any] | None:
         """The model's config, if that is among the files."""

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import copy
 import hashlib
+import inspect
 import json
 import re
 import sys
@@ -182,7 +183,7 @@ def config_files(model: Any, dtype: torch.dtype | None, adapted: Collection[str]
     # These describe the files and the ranks that the model was loaded from.
     for name in ("transformers_weights", "distributed_config"):
         vars(config).pop(name, None)
-    if _unties(model, adapted):
+    if _unties(model, adapted) and not _computes_with_its_tie(model):
         for it in (config, config.get_text_config()):
             it.tie_word_embeddings = False
     files = _own_code(model, config)
@@ -241,6 +242,12 @@ def _own_code(model: Any, config: Any) -> dict[str, bytes | str]:
 def _unties(model: Any, adapted: Collection[str]) -> bool:
     """A config ties all of a model's tensors or none, so an adapter on one of them unties all."""
     return any(key in adapted or to in adapted for key, to in ties(model).items())
+
+
+def _computes_with_its_tie(model: Any) -> bool:
+    """Whether a forward pass reads the setting. Loading ties no tensors that differ, so it can stay."""
+    forwards = {inspect.unwrap(type(it).forward) for it in model.modules()}
+    return any("tie_word_embeddings" in it.__code__.co_names for it in forwards if inspect.isfunction(it))
 
 
 def _converted(model: Any, state: Mapping[str, StandIn]) -> Mapping[str, StandIn]:

@@ -14,6 +14,7 @@ from .scheme import COMPRESSED, Scheme
 
 #: vLLM compares whole names with `quant_method="fp8"`, and has these starts for a family's layers.
 STARTS_IN_VLLM = {"gemma3n_text": ("model.", "model.self_decoder.")}
+_MIXER = re.compile(r"model\.layers\.(\d+)\.mamba\.(.*)")
 _FUSED = {part: whole for whole, parts in JOINED.items() for part in parts}
 
 
@@ -26,6 +27,7 @@ def other_names(scheme: Scheme, family: str, plain: Collection[str], quantised: 
     names -= set(quantised)
     marks = set(filter(None, (next((it for it in _marks(name) if it not in taken), None) for name in names)))
     names |= _in_drafts(names, [*plain, *quantised]) - _in_drafts(quantised, [*plain, *quantised])
+    names |= _mixers_in_vllm(names, [*plain, *quantised]) if family == "falcon_h1" else set()
     if scheme.config["quant_method"] == COMPRESSED:
         return names | {rf"re:(.*\.)?{re.escape(it)}(\..*)?$" for it in marks}
     ours, theirs = STARTS_IN_VLLM.get(family, ("", ""))
@@ -39,6 +41,12 @@ def _in_drafts(names: Collection[str], layers: Collection[str]) -> set[str]:
     """SGLang's names for those that are in an MTP layer, which is the block that has an `eh_proj`."""
     blocks = [it.removesuffix("eh_proj") for it in layers if it.endswith(".eh_proj")]
     return {f"model.decoder.{it.removeprefix(at)}" for at in blocks for it in names if it.startswith(at)}
+
+
+def _mixers_in_vllm(names: Collection[str], layers: Collection[str]) -> set[str]:
+    """vLLM numbers Falcon-H1's mixers on from its last block."""
+    count = 1 + max((int(found[1]) for it in layers if (found := _MIXER.match(it))), default=0)
+    return {f"model.{count + int(found[1])}.mixer.{found[2]}" for it in names if (found := _MIXER.match(it))}
 
 
 def _marks(layer: str) -> Iterator[str]:

@@ -6,12 +6,14 @@ A loader that doesn't expect a weight's scales takes the FP8 codes for the weigh
 from __future__ import annotations
 
 import re
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence, Set
+from typing import TypeAlias
 
 from reshard import InvalidArgument
 from reshard._torch.hf.pretrained import Family, beside_the_language_model
 from reshard._torch.tensors.state import Entry, Origin, Scan
 
+from .loader import Loader
 from .scheme import (
     COMPRESSED,
     COMPRESSED_BLOCKS,
@@ -25,6 +27,8 @@ from .scheme import (
     layer_of,
     scheme_of,
 )
+
+Origins: TypeAlias = Mapping[str, Sequence[Origin]]
 
 #: A layer of one of a model's repeated blocks. Heads, poolers and projectors are outside those.
 IN_A_BLOCK = re.compile(r"\.\d+\.")
@@ -51,6 +55,30 @@ CLOSED_FAMILIES = {
 #: whatever the config lists, and the other or transformers doesn't.
 _MISREAD = {"blip-2", "gpt_bigcode", "gpt_oss", "hrm_text"}
 MISREAD_FAMILIES = {"fp8": _MISREAD | {"llama4_text", "minicpm3"}, COMPRESSED: _MISREAD}
+#: transformers fails on these families' exports in some formats, though engines may not. The sweep checks
+#: both directions. The first use a layer's `weight` outside that layer, where four bits have none.
+_PACKED = {"falcon", "falcon_mamba", "kosmos-2", "longt5", "mamba", "modernbert-decoder", "mt5", "nanochat"}
+_PACKED |= {
+    "pi05",
+    "pix2struct",
+    "recurrent_gemma",
+    "rwkv",
+    "switch_transformers",
+    "t5",
+    "udop",
+    "umt5",
+    "xlstm",
+}
+#: It can't dequantise a matrix that it cuts as it loads, or compute with one that it keeps in f32.
+_CUT, _IN_F32 = {"inkling_mm_model", "qianfan_ocr", "unlimited_ocr"}, {"hy_v4", "hy_v4_vl"}
+NOT_OPENED = {
+    "fp8": {"nemotron_h", "nemotron_h_omni", "switch_transformers"},
+    "float-quantized": {"ctrl", *_CUT, *_IN_F32},
+    "mxfp8-quantized": {"ctrl", *_CUT},
+    "mxfp4-pack-quantized": {"ctrl", *_PACKED},
+    "nvfp4-pack-quantized": {"ctrl", *_PACKED},
+    "pack-quantized": {"ctrl", *_PACKED, *_IN_F32},
+}
 #: SGLang reads these with its loader for Llama, which drops every tensor that is called `weight_scale_inv`.
 LOADED_AS_LLAMA = {"llama", "ministral3", "mistral", "mistral3", "phi3", "llava", "voxtral"}
 #: Those whose code for transformers comes with their checkpoints.
@@ -104,6 +132,12 @@ def check_family(scheme: Scheme, family: str, names: Iterable[str]) -> None:
         )
 
 
+def does_not_open(scheme: Scheme, family: Family | None) -> bool:
+    """Whether transformers fails on such an export, either dequantised or by default."""
+    form = scheme.config.get("format") if scheme.is_compressed else scheme.config["quant_method"]
+    return family is not None and family.name in NOT_OPENED.get(str(form), ())
+
+
 def check_one_part(layers: Iterable[str]) -> None:
     """Refuse to quantise these layers of a model with towers, if they may not all be its language model's."""
     parts = sorted({it[: found.start()] for it in layers if (found := IN_A_BLOCK.search(it))})
@@ -115,18 +149,23 @@ def check_one_part(layers: Iterable[str]) -> None:
         )
 
 
-def unloadable(scheme: Scheme, scan: Scan, entries: Mapping[str, Entry]) -> list[str]:
+def unloadable(scheme: Scheme, scan: Scan, entries: Mapping[str, Entry], loader: Loader) -> list[str]:
     """The `joined` names of this rank's layers that aren't known to load in this scheme."""
-    origins = scan.origins()
-    # Engines build the towers for images and sound plain, or quantised, as each family's code has it. Only a
-    # plain one loads in both cases.
-    beside = beside_the_language_model(scan.keyed_by) if scheme.is_ours_to_choose else set()
+    origins = loader.origins_in(scan, entries)
+    spared: Set[str] = set()
+    if scheme.is_ours_to_choose:
+        # Engines build the towers for images and sound plain, or quantised, as each family's code has it.
+        # Only a plain one loads in both cases.
+        spared = beside_the_language_model(scan.keyed_by) | loader.beside
 
     def loads(name: str, entry: Entry) -> bool:
-        shape = entry.locals[0].cut.shape
+        shape, sources = entry.locals[0].cut.shape, origins.get(name) or [Origin(name)]
         return not is_matrix(name, shape) or (
-            all(_loads(scheme, name, shape, it) for it in origins.get(name) or [Origin(name)])
-            and beside.isdisjoint(scan.key(at) for at, _ in entry.locals)
+            all(_loads(scheme, name, shape, it) for it in sources)
+            and not (
+                scheme.is_ours_to_choose and any(_loses_scales(scheme, name, it, loader) for it in sources)
+            )
+            and spared.isdisjoint([*(scan.key(at) for at, _ in entry.locals), *(it.key for it in sources)])
         )
 
     plain = {name for name, entry in entries.items() if not loads(name, entry)}
@@ -136,18 +175,34 @@ def unloadable(scheme: Scheme, scan: Scan, entries: Mapping[str, Entry]) -> list
     return sorted({joined(layer_of(name)) for name in plain | (experts.keys() - scheme.chosen(experts))})
 
 
-def misread_in_four_bits(
-    scheme: Scheme, scan: Scan, names: Iterable[str], quantised: Collection[str]
+def misread(
+    scheme: Scheme, origins: Origins, names: Iterable[str], quantised: Collection[str], loader: Loader
 ) -> list[str]:
     """One of this rank's tensors that transformers would lose or misread in an export, if it has any.
 
     In a checkpoint of four bits, it joins or cuts only packed weights, and drops their second scale in NVFP4.
     """
-    if scheme.codes == E4M3:
-        return []
-    converted = {name for name, origins in scan.origins().items() if not all(it.is_whole for it in origins)}
-    converted.update(filter(ONE_EXPERT.fullmatch, names))
-    return sorted(it for it in converted if scheme.codes == NVFP4 or it not in quantised)[:1]
+    found = {
+        name
+        for name in quantised
+        if any(_loses_scales(scheme, name, it, loader) for it in origins.get(name) or [Origin(name)])
+    }
+    if scheme.codes != E4M3:
+        converted = {name for name, sources in origins.items() if not all(it.is_whole for it in sources)}
+        converted.update(filter(ONE_EXPERT.fullmatch, names))
+        found.update(it for it in converted if scheme.codes == NVFP4 or it not in quantised)
+    return sorted(found)[:1]
+
+
+def _loses_scales(scheme: Scheme, name: str, origin: Origin, loader: Loader) -> bool:
+    """Whether transformers wouldn't bring this matrix and its scales together, though an engine may."""
+    if origin.key in loader.unquantised:
+        return True
+    if not scheme.is_compressed:
+        return bool(LOSES_ITS_SCALES.search(name))
+    # It joins no experts in MXFP8, and misses the parts of a layer whose own name ends like a weight's.
+    is_joined = not origin.is_whole and (scheme.codes, scheme.block) == (E4M3, MX_BLOCK)
+    return is_joined or layer_of(name).endswith("weight")
 
 
 def _loads(scheme: Scheme, name: str, shape: Sequence[int], origin: Origin) -> bool:
@@ -158,20 +213,7 @@ def _loads(scheme: Scheme, name: str, shape: Sequence[int], origin: Origin) -> b
     keeps_scales = origin.is_whole or bool(ONE_EXPERT.fullmatch(name))
     if not keeps_scales or origin.is_shared or NEVER.search(layer_of(origin.key)):
         return False
-    if (
-        scheme.is_ours_to_choose
-        and scheme.config["quant_method"] != COMPRESSED
-        and LOSES_ITS_SCALES.search(name)
-    ):
-        return False
-    # transformers doesn't find the packed weight of a layer whose own name ends like that.
-    if scheme.is_ours_to_choose and scheme.codes != E4M3 and layer_of(name).endswith("weight"):
-        return False
-    if not scheme.is_preset:
-        return True
-    # transformers joins no experts that are in MXFP8.
-    is_readable = origin.is_whole or (scheme.codes, scheme.block) != (E4M3, MX_BLOCK)
-    return is_readable and bool(IN_A_BLOCK.search(layer_of(name))) and _fills_blocks(scheme, shape)
+    return not scheme.is_preset or (bool(IN_A_BLOCK.search(layer_of(name))) and _fills_blocks(scheme, shape))
 
 
 def _fills_blocks(scheme: Scheme, shape: Sequence[int]) -> bool:
@@ -181,10 +223,8 @@ def _fills_blocks(scheme: Scheme, shape: Sequence[int]) -> bool:
     return are_equal and not (shape[0] < block[0] and shape[1] >= block[1])
 
 
-def names_of_layers(scheme: Scheme, scan: Scan, plain: Mapping[str, Sequence[int]]) -> Iterator[str]:
+def names_of_layers(scheme: Scheme, origins: Origins, plain: Mapping[str, Sequence[int]]) -> Iterator[str]:
     """All that loaders call these plain weights' layers. They compare the config with their own modules."""
-    origins = scan.origins()
-    yield from (layer_of(key) for key in scan.declared_ties() if key.endswith(".weight"))
     for name, shape in plain.items():
         for key in {name, *(it.key for it in origins.get(name, ()))}:
             if not (is_matrix(key, shape) or (len(shape) == 3 and MATRIX.fullmatch(key))):

@@ -28,7 +28,7 @@ class Quantiser:
         self, scan: Scan, entries: Mapping[str, Entry], dtypes: dict[str, torch.dtype | None]
     ) -> tuple[Scan, dict[str, Entry]]:
         """What to publish in place of these. It updates `dtypes`, since nothing quantised is cast again."""
-        names, own = weights_of(self._scheme, scan, entries, self._totals.held_back)
+        names, own = weights_of(self._scheme, scan, entries, self._totals.held_back, self._totals.loader)
         if (changed := own.first_beyond(self._totals)) is not None:
             raise InvalidArgument(
                 f"tensor {changed!r} is cut otherwise than when the Publisher was made; make a new "

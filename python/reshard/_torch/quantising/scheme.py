@@ -2,9 +2,10 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple, TypeAlias
 
 import torch
@@ -25,7 +26,7 @@ NEVER = re.compile(
 OF_A_DRAFT = re.compile(r"(^|\.)(eh_proj|mtp\.fc|shared_head\.head)$")
 MX_BLOCK = (1, 32)
 #: With DeepGEMM, engines quantise a block again unless its scale is a power of two.
-IN_POWERS_OF_TWO = {"scale_fmt": "ue8m0"}
+IN_POWERS_OF_TWO, DEEP_GEMMS_BLOCK = {"scale_fmt": "ue8m0"}, (128, 128)
 
 
 class Codes(NamedTuple):
@@ -119,6 +120,10 @@ class Scheme(NamedTuple):
         """Whether no checkpoint and no engine has said which layers stay plain."""
         return not (self.lists_its_layers or self.is_served)
 
+    @property
+    def is_compressed(self) -> bool:
+        return bool(self.config["quant_method"] == COMPRESSED)
+
     def names_of(self, weight: str) -> list[str]:
         """The tensors that take a weight's place."""
         return [weight + it for it in (self.codes.suffix, self.suffix, self.codes.extra) if it is not None]
@@ -144,16 +149,22 @@ class Scheme(NamedTuple):
 
     def chosen(self, matrices: Mapping[str, Sequence[int]]) -> set[str]:
         """Those of some matrices, given with their shapes, that the config has quantised."""
-        ignored = _Layers(self.config.get(self.ignore_key) or ())
+        is_listed = self.lists()
         targets = _Layers(["re:"] if self.targets is None else self.targets)
         return {
             name
             for name, shape in matrices.items()
             if (layer := layer_of(name)) in targets
-            and not (layer in ignored or NEVER.search(layer))
+            and not (is_listed(layer) or NEVER.search(layer))
             and not (self.is_ours_to_choose and OF_A_DRAFT.search(layer))
             and self.has_form_for(shape)
         }
+
+    def lists(self) -> Callable[[str], bool]:
+        """Whether any loader finds a layer of some name among the config's plain ones."""
+        entries = self.config.get(self.ignore_key) or ()
+        layers, patterns = _Layers(entries), Patterns(() if self.is_compressed else entries)
+        return lambda layer: layer in layers or layer in patterns
 
     def without(self, layers: Iterable[str]) -> dict[str, Any]:
         """The config, with these layers among those that stay plain."""
@@ -174,6 +185,23 @@ class _Layers:
         return any(it.match(layer) for it in self._patterns) or not self._names.isdisjoint(
             map(".".join, runs)
         )
+
+
+class Patterns:
+    """The list as transformers reads it for `fp8`: patterns for a name's first parts, or its ends.
+
+    Its function compiles a long list anew for each layer, and a trainer may lack it. A test compares them.
+    """
+
+    def __init__(self, entries: Iterable[str]) -> None:
+        self._ends, valid = tuple(entries), []
+        for entry in self._ends:
+            with contextlib.suppress(re.error):
+                valid.append(re.compile(f"(?:{entry})").pattern)
+        self._starts = re.compile(rf"(?:{'|'.join(valid) or '(?!)'})(?:(?<=\.)|(?=\.|$))")
+
+    def __contains__(self, layer: str) -> bool:
+        return layer.endswith(self._ends) or bool(self._starts.match(layer))
 
 
 def is_matrix(name: str, shape: Sequence[int]) -> bool:
@@ -201,7 +229,12 @@ def scheme_of(quantize: object) -> Scheme:
         raise
     except (AttributeError, KeyError, TypeError, ValueError, re.error) as error:
         raise InvalidArgument(f"quantize is no checkpoint's quantization_config: {error!r}") from error
+    # Powers of two suit every reader of such blocks, and an engine that is asked says whether it needs them.
+    is_open = (
+        scheme.block == DEEP_GEMMS_BLOCK and "scale_fmt" not in config and not isinstance(quantize, Served)
+    )
     return scheme._replace(
+        in_powers_of_two=scheme.in_powers_of_two or is_open,
         is_served=isinstance(quantize, Served),
         is_preset=isinstance(quantize, str),
         lists_its_layers=isinstance(quantize, Mapping) and bool(config.get(scheme.ignore_key)),

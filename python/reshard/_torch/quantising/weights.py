@@ -2,16 +2,14 @@
 
 from __future__ import annotations
 
+import functools
 from collections.abc import Collection, Mapping
 from typing import Any, NamedTuple
-
-import torch
 
 from reshard import InvalidArgument
 from reshard._torch.hf.pretrained import Family, has_configs
 from reshard._torch.peft.adapters import Adapters
 from reshard._torch.ranks.team import Call
-from reshard._torch.tensors import names as _names
 from reshard._torch.tensors.boxes import Box
 from reshard._torch.tensors.dtypes import CASTABLE
 from reshard._torch.tensors.state import Entry, Scan
@@ -20,17 +18,20 @@ from .cut_words import Cuts, cuts_of, united
 from .listing import other_names
 from .loadable import (
     ONE_EXPERT,
+    Origins,
     check_family,
     check_one_part,
+    does_not_open,
     for_family,
     joined,
     loses_all_scales,
-    misread_in_four_bits,
+    misread,
     names_of_layers,
     unloadable,
 )
+from .loader import Loader, of_other_layers
 from .module_scales import module_of
-from .scheme import NEVER, NVFP4, Scheme, is_matrix, layer_of
+from .scheme import NEVER, NVFP4, Patterns, Scheme, is_matrix, layer_of
 
 #: A checkpoint leaves out a head that is tied, but its config must still say that the head is plain.
 HEAD = "lm_head"
@@ -59,6 +60,7 @@ class Totals(NamedTuple):
     held_back: frozenset[str] = frozenset()
     #: It decides a preset's form.
     family: Family | None = None
+    loader: Loader = Loader()
 
     @property
     def is_collective(self) -> bool:
@@ -99,6 +101,7 @@ def weights_of(
     scan: Scan,
     entries: Mapping[str, Entry],
     held_back: Collection[str],
+    loader: Loader,
     family: Family | None = None,
 ) -> tuple[list[str], Totals]:
     """The names that this rank quantises, and its share of the totals."""
@@ -110,9 +113,16 @@ def weights_of(
         if is_matrix(name, shape := entry.locals[0].cut.shape)
         and all(scan.tensors[at].dtype in CASTABLE for at, _ in entry.locals)
     }
-    chosen, others = scheme.chosen(matrices), _of_other_layers(scan.keyed_by)
-    chosen -= {it for it in chosen if any(scan.key(at) in others for at, _ in entries[it].locals)}
-    chosen = {it for it in chosen if joined(layer_of(it)) not in held_back}
+    origins, is_listed = loader.origins_in(scan, entries), functools.cache(scheme.lists())
+    others = of_other_layers(scan.keyed_by) | loader.of_other_layers
+    chosen = {
+        name
+        for name in scheme.chosen(matrices)
+        if joined(layer_of(name)) not in held_back
+        and others.isdisjoint(scan.key(at) for at, _ in entries[name].locals)
+        # A config may call a layer what the model does, and the checkpoint's files otherwise.
+        and not any(it.key in others or is_listed(layer_of(it.key)) for it in origins.get(name, ()))
+    }
     names, straddled = [it for it in matrices if it in chosen], {}
     cuts: list[Cuts] = []
     for name in sorted(names):
@@ -125,39 +135,56 @@ def weights_of(
         if not all(_covers_its_blocks(it, shape, scheme.block_of(shape)) for it in boxes):
             straddled[name] = shape
             cuts += cuts_of(name, boxes, scheme.codes.per_word)
-    plain = _plain_layers(scheme, scan, entries, chosen)
+    ties = {layer_of(it) for it in {*scan.declared_ties(), *loader.tied} if it.endswith(".weight")}
+    plain = sorted({*ties, *names_of_layers(scheme, origins, _plain(scan, entries, chosen))})
     loses_all = loses_all_scales(scheme, family)
     stacks = {name: matrices[name] for name in names if loses_all or len(matrices[name]) == 3}
-    stacked = sorted(set(names_of_layers(scheme, scan, stacks))) if stacks else []
+    stacked = sorted(set(names_of_layers(scheme, origins, stacks)))
     modules = sorted({module_of(it) for it in names if scheme.codes == NVFP4})
     quantises = bool(names) or scheme.is_served
-    layers, misread = _layers(scan, names), misread_in_four_bits(scheme, scan, entries, chosen)
-    return names, Totals(straddled, plain, quantises, stacks, stacked, layers, united(cuts), modules, misread)
+    layers, lost = _layers(origins, names), misread(scheme, origins, entries, chosen, loader)
+    lost = sorted(names)[:1] if does_not_open(scheme, family) else lost
+    return names, Totals(straddled, plain, quantises, stacks, stacked, layers, united(cuts), modules, lost)
 
 
-def _plain_layers(scheme: Scheme, scan: Scan, entries: Mapping[str, Entry], chosen: set[str]) -> list[str]:
+def _plain(scan: Scan, entries: Mapping[str, Entry], chosen: set[str]) -> dict[str, tuple[int, ...]]:
     """A loader rounds a weight to FP8, with no scale, unless the config lists its layer."""
-    plain = {
+    return {
         name: shape
         for name, entry in entries.items()
         if name not in chosen
         and len(shape := entry.locals[0].cut.shape) > 1
         and all(scan.tensors[at].dtype in CASTABLE for at, _ in entry.locals)
     }
-    return sorted(set(names_of_layers(scheme, scan, plain)))
 
 
 def agree_on_totals(
-    call: Call, scheme: Scheme, scan: Scan, entries: Mapping[str, Entry], family: Family | None
+    call: Call,
+    scheme: Scheme,
+    scan: Scan,
+    entries: Mapping[str, Entry],
+    family: Family | None,
+    config: str | None,
 ) -> Totals:
-    """`family` is from the version's config, if it has one. Its export must then load."""
+    """`family` is from the version's `config`, which the first rank may have. Its export must then load."""
     scheme = for_family(scheme, family)
     held_back: frozenset[str] = frozenset()
+    loader = Loader()
     # An engine has shown what it loads.
-    if family is not None and not scheme.is_served:
+    is_checked = family is not None and not scheme.is_served
+    if family is not None and is_checked:
         call.agree(lambda: check_family(scheme, family.name, entries))
-        held_back = held_back.union(*call.distinct(lambda: unloadable(scheme, scan, entries)))
-    sent = call.distinct(lambda: weights_of(scheme, scan, entries, held_back, family)[1])
+        loader = call.agree(lambda: Loader.of(config, scheme))[0]
+        held_back = held_back.union(*call.distinct(lambda: unloadable(scheme, scan, entries, loader)))
+    while True:
+        sent = call.distinct(functools.partial(_own_totals, scheme, scan, entries, held_back, loader, family))
+        plain = sorted({layer for it in sent for layer in it.plain})
+        quantised = {layer for it in sent for layer in it.quantised}
+        # To transformers, the name of a plain layer also stands for each whose name ends like it.
+        listed = Patterns(plain if is_checked and not scheme.is_compressed else ())
+        if not (caught := {joined(it) for it in quantised if it in listed} - held_back):
+            break
+        held_back |= caught
     if not any(it.quantises for it in sent):
         if misfit := min((it for it in held_back if not NEVER.search(it)), default=None):
             raise InvalidArgument(
@@ -172,46 +199,33 @@ def agree_on_totals(
     for name, shape in sorted(item for it in sent for item in it.straddled.items()):
         if straddled.setdefault(name, shape) != shape:
             raise InvalidArgument(f"the ranks give tensor {name!r} the shapes {straddled[name]} and {shape}")
-    plain = sorted({layer for it in sent for layer in it.plain})
     stacks = {name: shape for it in sent for name, shape in it.stacks.items()}
     stacked = sorted({layer for it in sent for layer in it.stacked})
-    if family is not None and scheme.is_ours_to_choose:
-        quantised = {layer for it in sent for layer in it.quantised}
-        if family.has_towers:
-            unsorted = call.distinct(lambda: _unsorted(scheme, scan, entries, held_back))
+    if family is not None and is_checked:
+        if family.has_towers and scheme.is_ours_to_choose:
+            unsorted = call.distinct(lambda: _unsorted(scheme, scan, entries, held_back, loader))
             check_one_part(layer for it in unsorted for layer in it)
         plain = sorted({*plain, *other_names(scheme, family.name, plain, quantised)})
     cuts, modules = united(it.cuts for it in sent), sorted({name for it in sent for name in it.modules})
-    misread = sorted({name for it in sent for name in it.misread})
-    return Totals(straddled, plain, True, stacks, stacked, [], cuts, modules, misread, held_back, family)
+    lost = sorted({name for it in sent for name in it.misread})
+    return Totals(straddled, plain, True, stacks, stacked, [], cuts, modules, lost, held_back, family, loader)
+
+
+def _own_totals(*arguments: Any) -> Totals:
+    return weights_of(*arguments)[1]
 
 
 def _unsorted(
-    scheme: Scheme, scan: Scan, entries: Mapping[str, Entry], held_back: Collection[str]
+    scheme: Scheme, scan: Scan, entries: Mapping[str, Entry], held_back: Collection[str], loader: Loader
 ) -> list[str]:
-    """This rank's quantised weights, unless its source has told the towers from the language model."""
-    return [] if has_configs(scan.keyed_by) else weights_of(scheme, scan, entries, held_back)[0]
+    """This rank's quantised weights, unless a model has told the towers from the language model."""
+    names = [] if has_configs(scan.keyed_by) else weights_of(scheme, scan, entries, held_back, loader)[0]
+    return [] if all(map(loader.origins.of, names)) else names
 
 
-def _layers(scan: Scan, names: list[str]) -> list[str]:
-    origins = scan.origins()
+def _layers(origins: Origins, names: list[str]) -> list[str]:
     keys = (key for name in names for key in (name, *(it.key for it in origins.get(name, ()))))
     return sorted({ONE_EXPERT.sub(r"\1", layer_of(it)) for it in keys})
-
-
-def _of_other_layers(module: torch.nn.Module | None) -> set[str]:
-    """The keys of the weights that no linear layer has, such as an embedding's. A dict doesn't tell."""
-    return {
-        f"{_names.key_prefix(path)}weight"
-        for path, layer in (module.named_modules(remove_duplicate=False) if module is not None else ())
-        # FSDP1 may leave only a view of its flat parameter.
-        if ("weight" in layer._parameters or "weight" in vars(layer)) and not _loads_as_linear(layer)
-    }
-
-
-def _loads_as_linear(layer: torch.nn.Module) -> bool:
-    """For bitsandbytes, transformers puts a linear layer in place of a `Conv1D`, and notes the old class."""
-    return any("Linear" in it.__name__ for it in getattr(layer, "source_cls", type(layer)).__mro__)
 
 
 def _checked(name: str, box: Box, declared: tuple[int, ...], shape: tuple[int, ...]) -> Box:
