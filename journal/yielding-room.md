@@ -22,7 +22,7 @@ The store applies its own rules for freeing and compaction to a copy of its inde
 
 The first rank to ask knows only its own part, so nothing yields until each rank has asked or closed, however long that takes. An import [lists all of its extents](bugs/versions-yield-to-a-hopeless-import.md) from the start.
 The leader then places the lacking copies on trial twice: those for the commit on the stores that have answered, and [those for the acknowledgement](bugs/versions-yield-to-a-publish-that-fits-only-one-rack.md) on all stores, where one that is away has any room.
-The fewest models that make both succeed yield. Nothing more does for 5 s, while the stores free the room.
+The fewest models that make both succeed yield. Nothing more does while [that room is on its way](bugs/unknown-room-counts-as-enough.md) and would be enough.
 
 The second trial and an import's unread extents at first guarded everything that yields. That was a wrong guess: it kept silent leases [at the cost of a trainer](bugs/full-rack-and-a-silent-lease-stop-the-trainer.md), and waiting versions [at the cost of a second copy](bugs/saved-version-keeps-one-copy-beside-due-versions.md).
 They now guard only versions that wait for a bucket, and not against repair of a lost copy.

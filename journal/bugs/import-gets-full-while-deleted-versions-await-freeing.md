@@ -11,3 +11,5 @@
 **Test.** `test_an_import_waits_for_the_room_of_a_version_that_was_just_removed`.
 
 **Cost.** A true refusal takes 5 s.
+
+**Since then,** [the stores say when they have freed it](unknown-room-counts-as-enough.md), and that wait is gone.

@@ -12,14 +12,12 @@ use reshard_base::{Error, ErrorKind, Result, timing::STORES_UNREACHABLE_FOR};
 use reshard_client::{PublishOptions, Store};
 use reshard_net::Role;
 use reshard_wire::{ArchiveState, ClusterStatus, DiskTrouble, Durability, NodeStatus, limits::MAX_VERSION};
-use reshard_wire::{GroupPhase, GroupStatus, ModelSummary, VersionState, list_ranks};
+use reshard_wire::{GroupPhase, GroupStatus, ModelSummary, PublishId, VersionState, list_ranks};
 
 use crate::size;
 
 /// How long an import that lacks room waits for the trainer's open publish to end, before it takes that for stuck.
 const PUBLISH_ENDS_WITHIN: Duration = Duration::from_secs(10);
-/// How long the stores may take to free the versions that were just deleted, and to say so.
-const FREED_WITHIN: Duration = Duration::from_secs(5);
 /// How long an error waits for the names of the open publishes.
 const EXPLAINED_WITHIN: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -42,9 +40,10 @@ pub async fn check_cluster(
     check_number_and_pin(store, model, options, timeout).await
 }
 
-/// Fails if the import would take the room of the model's open writers. It waits for a publish that is under way.
+/// Fails if the import would take the room of the model's open writers. It waits for a publish that is under way,
+/// and for the stores to free what was removed.
 async fn wait_for_room(store: &Store, model: &str, bytes: u64, timeout: Duration) -> Result<()> {
-    let (start, mut lacking_for) = (Instant::now(), Duration::ZERO);
+    let (start, mut awaited) = (Instant::now(), None);
     let models = store.models(timeout).await?;
     let found = models.iter().find(|found| found.name == model);
     let settings = found.map(|found| found.settings).unwrap_or_default();
@@ -58,16 +57,33 @@ async fn wait_for_room(store: &Store, model: &str, bytes: u64, timeout: Duration
         else {
             return Ok(());
         };
-        if settings.durability != Durability::Disk {
+        // Nor is a team told the stores' room.
+        if settings.durability != Durability::Disk || store.url().scope().is_limited() {
             return Ok(());
         }
         let open = Vec::from_iter(open_publishes(&status, model));
-        lacking_for += RETRY_AFTER;
-        if lacking_for > FREED_WITHIN && (open.is_empty() || start.elapsed() > PUBLISH_ENDS_WITHIN) {
+        let is_busy = !open.is_empty() || status.unsaved.iter().any(|it| !it.is_put_off);
+        if awaited.is_none() && (!is_busy || start.elapsed() > timeout.min(PUBLISH_ENDS_WITHIN)) {
+            // A trainer goes on removing versions, so later ones aren't waited for.
+            awaited = Some(freeing(&status));
+            tracing::info!("waiting until the stores, which lack room, have freed all that was removed");
+        }
+        let has_counted = usable_stores(&status).all(|store| store.room_bytes.is_some());
+        if has_counted && awaited.as_ref().is_some_and(|it| it.is_disjoint(&freeing(&status))) {
             return Err(name_publishes(lack, open));
+        }
+        if start.elapsed() > timeout {
+            return Err(Error::timeout(
+                "the stores have yet to free what was removed, or to count their room",
+            ));
         }
         tokio::time::sleep(RETRY_AFTER).await;
     }
+}
+
+/// The removed publishes whose room some store doesn't count yet.
+fn freeing(status: &ClusterStatus) -> BTreeSet<PublishId> {
+    usable_stores(status).flat_map(|store| &store.freeing).copied().collect()
 }
 
 /// Adds to the stores' `Full` which publishes of the model, besides that of `own_run`, may have taken the room.
@@ -126,12 +142,12 @@ fn yielding_bytes(status: &ClusterStatus, models: &[ModelSummary]) -> u64 {
     models.iter().map(of_model).sum()
 }
 
-/// A host takes at most one copy. A store whose room is unknown is taken to have enough.
+/// A host takes at most one copy. Room that is unknown counts as none.
 fn check_room(status: &ClusterStatus, yielding_bytes: u64, bytes: u64, copies: usize) -> Result<()> {
     let mut by_host = BTreeMap::<_, u64>::new();
     for store in usable_stores(status) {
         let room = by_host.entry(&store.host).or_default();
-        *room = room.saturating_add(store.room_bytes.unwrap_or(bytes)).min(bytes);
+        *room = room.saturating_add(store.room_bytes.unwrap_or(0)).min(bytes);
     }
     let (room, needed) = (by_host.values().sum::<u64>() + yielding_bytes, bytes * copies as u64);
     if room < needed {
@@ -146,7 +162,7 @@ fn check_room(status: &ClusterStatus, yielding_bytes: u64, bytes: u64, copies: u
 }
 
 async fn wait_for_stores(store: &Store, copies: usize, timeout: Duration) -> Result<ClusterStatus> {
-    let start = Instant::now();
+    let (start, mut has_said) = (Instant::now(), false);
     loop {
         let status = store.status(timeout).await?;
         let hosts = usable_stores(&status).map(|node| &node.host).collect::<BTreeSet<_>>().len();
@@ -157,6 +173,9 @@ async fn wait_for_stores(store: &Store, copies: usize, timeout: Duration) -> Res
             return Err(Error::unavailable(format!(
                 "a version needs stores on {copies} hosts, and the cluster has them on {hosts}; see `reshard status`"
             )));
+        }
+        if !std::mem::replace(&mut has_said, true) {
+            tracing::info!("waiting until stores are up on {copies} hosts");
         }
         tokio::time::sleep(RETRY_AFTER).await;
     }

@@ -358,6 +358,15 @@ impl Nodes {
         self.heard.get(&id).filter(|_| self.is_storing(step, id)).map(|node| &node.standing)
     }
 
+    /// The publishes that have ended, and whose room a store that runs doesn't count yet.
+    pub fn freeing(&self, step: &Step, id: NodeId) -> impl Iterator<Item = PublishId> + use<> {
+        let mut publishes = self.inventory(step, id).map(Inventory::publishes).unwrap_or_default();
+        publishes.retain(|publish| step.catalog.is_dead(*publish));
+        let freed = self.standing(step, id).into_iter().flat_map(|standing| &standing.freeing);
+        publishes.extend(freed.filter(|publish| step.catalog.is_dead(**publish)));
+        publishes.into_iter()
+    }
+
     pub fn is_short_of_room(&self, step: &Step, id: NodeId) -> bool {
         self.standing(step, id).is_some_and(|standing| standing.is_short)
             || self.refusal(step, id, &Scope::ALL).is_some()

@@ -7,7 +7,6 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
-    time::Duration,
 };
 
 use reshard_base::{Hash, NodeId, Result, Scope};
@@ -21,8 +20,6 @@ use reshard_wire::{
 
 use super::{Action, Call, Pending, Step, archiving::Archiving, holds::Holds, nodes::Nodes, predecessor};
 
-/// How long the stores may take to free a version that has yielded, and to say so.
-const FREED_WITHIN: Duration = Duration::from_secs(5);
 /// So many lots are tried one by one. Each further try doubles their number, which bounds the stores' work.
 const LOTS_TRIED_SINGLY: usize = 8;
 
@@ -59,6 +56,10 @@ struct Inquiry {
     calls: Vec<Call>,
     /// What the one who began it lacks.
     lack: Lack,
+    /// What the refused extent's file takes, if it is whole. Stores code those that shrink.
+    stored_len: u32,
+    /// The publishes that have gone or yielded, and whose room is on its way. The first round has them.
+    removed: BTreeSet<PublishId>,
     /// Whether what archives keep may go too.
     takes_archives: bool,
     /// In the order in which they would yield.
@@ -79,7 +80,7 @@ impl Inquiry {
         step: &Step,
         holds: &Holds,
         (own, scope): (Option<&str>, &Scope),
-        lack: Lack,
+        removed: BTreeSet<PublishId>,
         takes_archives: bool,
     ) -> Self {
         let mut lots = Vec::from_iter(surplus(step, holds, takes_archives));
@@ -89,16 +90,28 @@ impl Inquiry {
         });
         let all = lots.partition_point(|(_, it)| !it.now.is_empty());
         let counts = (0..=all).filter(|it| *it <= LOTS_TRIED_SINGLY || it.is_power_of_two() || *it == all);
-        Self { lack, takes_archives, lots, counts: counts.collect(), ..Self::default() }
+        Self { removed, takes_archives, lots, counts: counts.collect(), ..Self::default() }
+    }
+
+    /// The lack is in plain bytes, and the stores' room in those of files. The stores that have refused say how they compare.
+    fn set_lack(&mut self, step: &Step, nodes: &Nodes, group: u64, mut lack: Lack) {
+        let told =
+            step.catalog.stores.keys().filter_map(|id| nodes.standing(step, *id)?.shrinkage.get(&group));
+        let least = told.min().filter(|_| lack.durability == Durability::Disk);
+        let scale = |bytes| least.map_or(bytes, |share| share.scale(bytes));
+        if lack.delta.is_none() {
+            lack.all_bytes = scale(lack.all_bytes);
+        }
+        (self.stored_len, self.lack) = (scale(lack.len.into()) as u32, lack);
     }
 
     fn ask(&mut self, step: &mut Step, claimant: Claimant, id: NodeId) {
         let spans = [0].iter().chain(&self.counts).zip(&self.counts);
-        let now = spans
-            .map(|(from, to)| self.lots[*from..*to].iter().flat_map(|(_, it)| &it.now).copied().collect());
+        let now = spans.skip(1).map(|(from, to)| self.lots[*from..*to].iter().flat_map(|(_, it)| &it.now));
+        let now = now.map(|round| round.copied().collect());
         let later = self.lots.iter().flat_map(|(_, it)| &it.later).copied().collect();
         let deletions = Deletions {
-            rounds: now.chain([later]).collect(),
+            rounds: [self.removed.iter().copied().collect()].into_iter().chain(now).chain([later]).collect(),
             durability: self.lack.durability,
             base_len: if self.delta_len_on(id).is_some() { self.lack.len } else { 0 },
             transfer_len: self.delta_len_on(id).unwrap_or(self.lack.len),
@@ -119,7 +132,7 @@ impl Inquiry {
         let unknown = self.unknown.iter().map(|id| (*id, unknown_bytes));
         let room = Vec::from_iter(self.room.iter().map(|(id, room)| (*id, room[round])).chain(unknown));
         let takes_it = |(id, room): &&(NodeId, u64)| {
-            let len = u64::from(self.delta_len_on(*id).unwrap_or(self.lack.len));
+            let len = u64::from(self.delta_len_on(*id).unwrap_or(self.stored_len));
             *room >= if self.lack.durability == Durability::Disk { max_file_bytes(len, 1) } else { len }
         };
         let takers = room.iter().filter(takes_it).filter_map(|(id, _)| step.catalog.stores.get(id));
@@ -129,12 +142,10 @@ impl Inquiry {
             && room.iter().map(|(_, room)| *room).fold(0, u64::saturating_add) >= self.lack.all_bytes
     }
 
-    /// Has as few lots yield as make the room, and tells whether any did.
-    fn yield_enough(&self, step: &mut Step, holds: &Holds) -> bool {
+    /// Has as few lots yield as make the room, and gives their publishes.
+    fn yield_enough(&self, step: &mut Step, holds: &Holds) -> Option<Vec<PublishId>> {
         let gains = |round: usize| self.lack.copies == 0 || self.room.values().any(|it| it[round] > it[0]);
-        let Some(round) = (1..self.counts.len()).find(|it| gains(*it) && self.fits(step, *it, 0)) else {
-            return false;
-        };
+        let round = (1..self.counts.len()).find(|it| gains(*it) && self.fits(step, *it, 0))?;
         // A version may have been pinned or held while the stores were asked.
         let mut present = surplus(step, holds, self.takes_archives);
         let lots = self.lots[..self.counts[round]].iter().map(|(lot, asked)| {
@@ -142,20 +153,33 @@ impl Inquiry {
                 asked.now.difference(&it.now).all(|publish| step.catalog.version_of(*publish).is_none())
             })
         });
-        lots.collect::<Option<Vec<_>>>().map(|lots| give_up(step, &lots)).is_some()
+        let lots = lots.collect::<Option<Vec<_>>>()?;
+        give_up(step, &lots);
+        Some(lots.into_iter().flat_map(|(_, it)| it.now).collect())
     }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Room {
     inquiries: BTreeMap<Claimant, Inquiry>,
-    /// Until then the room of what yielded last is on its way.
-    freeing_until: Time,
+    /// What has yielded, until every store has reported since. A refusal may be older than the freeing.
+    yielded: BTreeSet<PublishId>,
+    last_yield: Time,
     /// The extents' lengths by layout, since a large one is slow to decode.
     lengths: BTreeMap<Hash, Vec<u32>>,
 }
 
 impl Room {
+    /// The publishes whose room is on its way.
+    fn removed(&mut self, step: &Step, nodes: &Nodes) -> BTreeSet<PublishId> {
+        let stores = || step.catalog.stores.keys().copied();
+        if stores().all(|id| !nodes.is_storing(step, id) || nodes.has_stored_since(step, id, self.last_yield))
+        {
+            self.yielded.clear();
+        }
+        stores().flat_map(|id| nodes.freeing(step, id)).chain(self.yielded.iter().copied()).collect()
+    }
+
     /// Has as few silent leases yield as are enough, and tells the caller whether its publish should go on waiting.
     pub fn make(
         &mut self,
@@ -168,17 +192,15 @@ impl Room {
         if catalog.groups.get(&group).is_some_and(|it| it.ended.is_some()) {
             return reply(step, call, false);
         }
-        if step.now < self.freeing_until {
-            return reply(step, call, true);
-        }
         if let Some(inquiry) = self.inquiries.get_mut(&claimant) {
             return inquiry.calls.push(call);
         }
         let own = catalog.groups.get(&group).map(|it| it.sealed.model.as_str());
-        let mut inquiry = Inquiry::new(step, holds, (own, scope), lack, false);
+        let mut inquiry = Inquiry::new(step, holds, (own, scope), self.removed(step, nodes), false);
+        inquiry.set_lack(step, nodes, group, lack);
         // An upload that is under way will free some room, and a dead bucket isn't waited for.
         inquiry.lots.retain(|(lot, _)| !lot.is_archives || archiving.is_moving(&lot.model));
-        if inquiry.lots.is_empty() {
+        if inquiry.lots.is_empty() && inquiry.removed.is_empty() {
             return reply(step, call, false);
         }
         inquiry.calls.push(call);
@@ -201,14 +223,15 @@ impl Room {
         store: NodeId,
     ) {
         let catalog = step.catalog;
-        let is_idle = step.now >= self.freeing_until && !self.inquiries.contains_key(&Claimant::Repair);
+        let is_idle = !self.inquiries.contains_key(&Claimant::Repair);
         let Some(Version { info, .. }) = catalog.version_of(extent.publish).filter(|_| is_idle) else {
             return;
         };
         let (model, ancestors) = (catalog.model_of(extent.publish), predecessor::ancestors(catalog, extent));
         // Repair takes a chain's newest version first, and that brings back those on which it rests.
         let takes_archives = ancestors.iter().chain([&extent]).any(|it| has_lost_a_copy(step, nodes, *it));
-        let mut inquiry = Inquiry::new(step, holds, (model, &Scope::ALL), Lack::default(), takes_archives);
+        let mut inquiry =
+            Inquiry::new(step, holds, (model, &Scope::ALL), self.removed(step, nodes), takes_archives);
         if inquiry.counts.len() == 1 {
             return;
         }
@@ -220,7 +243,8 @@ impl Room {
                 .inventory(step, store)
                 .is_some_and(|has| ancestors.iter().any(|it| has.sound.contains(*it)));
         let delta = has_chain.then(|| ((f64::from(len) * share) as u32, vec![store]));
-        inquiry.lack = Lack { durability: info.durability, len, delta, copies: 1, ..Lack::default() };
+        let lack = Lack { durability: info.durability, len, delta, copies: 1, ..Lack::default() };
+        inquiry.set_lack(step, nodes, extent.publish.group, lack);
         inquiry.ask(step, Claimant::Repair, store);
         self.inquiries.insert(Claimant::Repair, inquiry);
     }
@@ -264,11 +288,17 @@ impl Room {
             return;
         }
         let is_wanted = claimant == Claimant::Repair || !inquiry.calls.is_empty();
-        if is_wanted && step.now >= self.freeing_until && inquiry.yield_enough(step, holds) {
-            self.freeing_until = step.now + FREED_WITHIN;
+        let is_outdated = !self.yielded.is_subset(&inquiry.removed);
+        let mut is_on_its_way = is_outdated || !inquiry.removed.is_empty() && inquiry.fits(step, 0, 0);
+        if is_wanted
+            && !is_on_its_way
+            && let Some(yielded) = inquiry.yield_enough(step, holds)
+        {
+            self.yielded.extend(yielded);
+            (self.last_yield, is_on_its_way) = (step.now, true);
         }
         // It could fit once all has gone that may, and all stores have answered.
-        let may_come = step.now < self.freeing_until || inquiry.fits(step, inquiry.counts.len(), u64::MAX);
+        let may_come = is_on_its_way || inquiry.fits(step, inquiry.counts.len(), u64::MAX);
         inquiry.calls.iter().for_each(|call| reply(step, *call, may_come));
     }
 }
@@ -329,12 +359,16 @@ fn surplus(step: &Step, holds: &Holds, takes_archives: bool) -> BTreeMap<Lot, Su
     lots
 }
 
+/// Room that is unknown counts as none.
 pub(super) fn room_of(step: &Step, nodes: &Nodes, store: NodeId, durability: Durability) -> u64 {
-    let room = nodes.standing(step, store).and_then(|it| match durability {
+    known_room(step, nodes, store, durability).unwrap_or(0)
+}
+
+pub(super) fn known_room(step: &Step, nodes: &Nodes, store: NodeId, durability: Durability) -> Option<u64> {
+    nodes.standing(step, store).and_then(|it| match durability {
         Durability::Disk => (it.capacity_bytes > 0).then_some(it.room_bytes),
         Durability::Memory => it.memory_room_bytes,
-    });
-    room.unwrap_or(u64::MAX)
+    })
 }
 
 fn give_up(step: &mut Step, lots: &[(Lot, Surplus)]) {

@@ -148,6 +148,7 @@ impl State {
                 }),
                 room_bytes: (self.nodes.standing(step, *id))
                     .and_then(|standing| (standing.capacity_bytes > 0).then_some(standing.room_bytes)),
+                freeing: self.nodes.freeing(step, *id).collect(),
                 draining: store.is_some_and(|store| store.draining),
                 whole_reads: self.nodes.hosts.whole_reads(*id).cloned().collect(),
                 scrub_overdue: heard.is_some_and(|node| node.scrub_overdue),

@@ -3,6 +3,7 @@
 mod climbs;
 mod flips;
 mod passes;
+mod room;
 mod upkeep;
 
 use std::{
@@ -42,6 +43,7 @@ struct LyingDisk {
     lies: Arc<AtomicBool>,
     is_full: Arc<AtomicBool>,
     openings: Arc<AtomicU64>,
+    deletions: Arc<parking_lot::Mutex<()>>,
 }
 
 impl Disk for LyingDisk {
@@ -80,6 +82,7 @@ impl Disk for LyingDisk {
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
+        let _allowed = self.deletions.lock();
         self.folder.remove(path)
     }
 }
@@ -130,6 +133,8 @@ struct Rig {
     is_full: Arc<AtomicBool>,
     /// How often a file was opened for reading.
     openings: Arc<AtomicU64>,
+    /// The disk deletes nothing while this is held.
+    deletions: Arc<parking_lot::Mutex<()>>,
 }
 
 impl Rig {
@@ -144,7 +149,9 @@ impl Rig {
     fn open_with_memory(memory_bytes: u64, disk_bytes: u64, dir: TempDir, is_idle: bool) -> Self {
         let [lies, is_full] = <[Arc<AtomicBool>; 2]>::default();
         let openings = Arc::<AtomicU64>::default();
+        let deletions = Arc::<parking_lot::Mutex<()>>::default();
         let disk = Box::new(LyingDisk {
+            deletions: deletions.clone(),
             openings: openings.clone(),
             folder: Folder::open(dir.path()).unwrap(),
             lies: lies.clone(),
@@ -155,7 +162,7 @@ impl Rig {
         let chains = Chains::open(Environment::real(), disk, NodeId(1), disk_budget).unwrap();
         let store = Store::idle(chains, memory, false);
         let store = if is_idle { store } else { store.start() };
-        Self { dir, store, lies, is_full, openings }
+        Self { dir, store, lies, is_full, openings, deletions }
     }
 
     /// A base, and deltas up to `last`. Nothing is compacted unless the test asks.

@@ -209,3 +209,26 @@ async fn a_new_base_is_coded_only_if_its_group_is_known_to_be_from_after_the_upg
     }
     assert_eq!(found, [(false, None), (true, Some(false)), (true, Some(true))]);
 }
+
+#[tokio::test]
+async fn a_refusal_tells_how_short_the_file_was_and_a_copy_is_admitted_by_that_length() {
+    let (dir, bytes) = (tempfile::tempdir().unwrap(), weights(LEN, 1));
+    let (store, first) = (open(&dir, 1 << 20), seal(0, &bytes));
+    assert_eq!(put(&store, &first, &bytes).await.unwrap_err().kind, ErrorKind::Full);
+    assert_eq!(store.standing().shrinkage[&1].scale(100), 67);
+
+    // A live chain, the headroom for its compaction, and four fifths of a plain file.
+    let (store, mut next) = (open(&dir, u64::MAX), bytes.clone());
+    next[0] ^= 1;
+    put(&store, &first, &bytes).await.unwrap();
+    put_delta(&store, (&first, &bytes), (&seal(1, &next), &next)).await;
+    let store = open(&dir, store.usage().1 + file_bytes(LEN) * 9 / 5);
+    store.chains.open_groups.send_replace([1].into());
+    let other = Seal::of(ExtentId { index: 1, ..first.id }, &bytes);
+    let mut arrival = store.cache.buffer_for(&other).await.unwrap();
+    arrival.buffer.copy_from_slice(&bytes);
+    assert_eq!(
+        store.compactor.save_copied(&copy::ExtentCopy::of_whole(other, arrival.buffer), 0, false),
+        Ok(())
+    );
+}

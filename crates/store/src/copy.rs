@@ -156,6 +156,16 @@ impl ExtentCopy {
 
     /// Writes the copy to the disk and syncs it, unless it is there. See [`Files::write`] for the credit.
     pub fn save(&self, files: &Arc<Files>, credit_bytes: u64) -> Result<()> {
+        self.save_if(files, credit_bytes, |_| Ok(()))
+    }
+
+    /// [`Self::save`], if `admit` accepts the bytes that a whole extent's file will take.
+    pub fn save_if(
+        &self,
+        files: &Arc<Files>,
+        credit_bytes: u64,
+        admit: impl FnOnce(u64) -> Result<()>,
+    ) -> Result<()> {
         // Memory is let go of only after the file is set, so it is looked at first.
         let (whole, delta) = (self.memory.lock().clone(), self.delta.lock().clone());
         if self.is_on_disk() {
@@ -168,7 +178,8 @@ impl ExtentCopy {
             }
             (None, Some(whole), _) => {
                 let tail = self.tail.lock().take();
-                files.write_whole(&self.seal, &whole, (self.is_coded, tail), |_| Ok(credit_bytes))?
+                let credit = |file_bytes| admit(file_bytes).map(|()| credit_bytes);
+                files.write_whole(&self.seal, &whole, (self.is_coded, tail), credit)?
             }
             _ => return Err(reshard_base::Error::unavailable(format!("{} has left memory", self.seal.id))),
         };

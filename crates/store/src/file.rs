@@ -82,6 +82,8 @@ pub(super) struct Files {
     spares: Mutex<Vec<Slot>>,
     /// Freed files that mustn't be reused. They go with the next unwanted spares, on a thread that may wait for a disk.
     condemned: Mutex<Vec<Slot>>,
+    /// Held while those are deleted, so that a write which needs their room waits for it.
+    deleting: Mutex<()>,
     /// Freed files that the disk has refused to delete. They still count against the budget.
     undeleted: Mutex<Vec<Slot>>,
     /// Buffers to read through. The allocator would keep one for every thread that has ever read.
@@ -90,6 +92,7 @@ pub(super) struct Files {
     /// For the bodies of coded files.
     rooms: Arc<Pool>,
     coding_turns: whole::Turns,
+    pub shrinkage: whole::Shrinkage,
     /// For the deltas of the chains that are being rebuilt.
     pub deltas: Arc<Pool>,
     /// Bytes that don't fit the budget: they were on the disk at the start, or they replace a damaged file.
@@ -152,11 +155,13 @@ impl Files {
             headroom: Headroom::default(),
             spares: Mutex::default(),
             condemned: Mutex::default(),
+            deleting: Mutex::default(),
             undeleted: Mutex::default(),
             chunks,
             tails,
             rooms,
             coding_turns: Default::default(),
+            shrinkage: Default::default(),
             deltas,
             overdraft: Mutex::default(),
             promised: Mutex::default(),
@@ -309,8 +314,20 @@ impl Files {
     pub fn keep_spares(&self, mut keep: impl FnMut(usize, Duration) -> bool) {
         let refused = |spare: &mut Slot| !keep(spare.len, spare.since.elapsed());
         let unwanted: Vec<_> = self.spares.lock().extract_if(.., refused).collect();
-        let condemned = std::mem::take(&mut *self.condemned.lock());
-        unwanted.into_iter().chain(condemned).for_each(|slot| self.delete(slot));
+        self.condemned.lock().extend(unwanted);
+        let _turn = self.deleting.lock();
+        // Each stays in the list until it is gone, so that it counts as room however long that takes.
+        let paths = Vec::from_iter(self.condemned.lock().iter().map(|slot| slot.path.clone()));
+        for path in paths {
+            let is_gone = self.remove(&path);
+            let slot = self.condemned.lock().remove(0);
+            self.note_deletion(slot, is_gone);
+        }
+    }
+
+    #[cfg(test)]
+    pub fn is_deleting(&self) -> bool {
+        self.deleting.is_locked()
     }
 
     /// A file whose write or sync has failed is never used again: the kernel may have dropped its pages.
@@ -381,7 +398,12 @@ impl Files {
     }
 
     fn delete(&self, slot: Slot) {
-        match self.remove(&slot.path) {
+        let is_gone = self.remove(&slot.path);
+        self.note_deletion(slot, is_gone);
+    }
+
+    fn note_deletion(&self, slot: Slot, is_gone: bool) {
+        match is_gone {
             true => self.give_back(slot.bytes()),
             false => self.undeleted.lock().push(slot),
         }

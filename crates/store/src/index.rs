@@ -8,6 +8,7 @@
 
 mod ancestry;
 mod heirlooms;
+mod leaving;
 mod scope;
 
 use std::{
@@ -17,6 +18,7 @@ use std::{
 
 pub(super) use ancestry::Anchor;
 use heirlooms::Heirlooms;
+use leaving::Leaving;
 use reshard_base::{Error, Result};
 use reshard_wire::{Discard, Durability, ExtentId, Generation, Inventory, Ledger, PublishId, chain::State};
 pub(super) use scope::Scope;
@@ -41,6 +43,7 @@ pub(super) struct Index {
     /// The publishes that a leader has asked about, as it does before any commit relies on this store.
     confirmed: BTreeSet<PublishId>,
     heirlooms: Heirlooms,
+    pub leaving: Leaving,
     /// The extents that work in progress rests on.
     anchors: Vec<(ExtentId, std::sync::Weak<()>)>,
     /// The writer groups that may publish again.
@@ -78,6 +81,7 @@ impl Index {
             unlisted: BTreeSet::new(),
             confirmed: BTreeSet::new(),
             heirlooms: Heirlooms::default(),
+            leaving: Leaving::default(),
             anchors,
             open_groups: BTreeSet::new(),
             far_bases: BTreeSet::new(),
@@ -399,6 +403,7 @@ impl Index {
         if std::mem::replace(&mut self.open_groups, open_groups) != self.open_groups {
             (self.may_have_garbage, self.uncollected) = (true, Scope::All);
         }
+        dead.iter().for_each(|publish| self.leaving.add_publish(*publish));
         let order = self.ledger.admit(order);
         self.unlisted.extend(&order.extents);
         order.extents.iter().for_each(|id| self.touch(*id));

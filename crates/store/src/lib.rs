@@ -127,6 +127,8 @@ impl Store {
     }
 
     fn start(self: Arc<Self>) -> Arc<Self> {
+        // The first heartbeat tells its room. If the disk doesn't say, the next count logs why.
+        _ = self.compactor.take_stock();
         let environment = &self.chains.environment;
         environment.spawn(self.cache.clone().keep_spares());
         environment.spawn(self.verifier.clone().scrub());

@@ -126,8 +126,32 @@ pub struct Standing {
     pub is_short: bool,
     /// The publishes that it had no room for and still has none, each with the reason that the writer was given.
     pub refusals: BTreeMap<PublishId, String>,
+    /// The publishes that it has freed, in whole or in part, and whose room it doesn't count yet.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub freeing: BTreeSet<PublishId>,
+    /// For the writer groups whose coded files it has lately refused, the least part of an extent's length that one took.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub shrinkage: BTreeMap<u64, Fraction>,
     /// The last [`Guidance::silences`](crate::message::Guidance::silences) that it got, for a new leader to count on from.
     pub silences: BTreeMap<NodeId, Duration>,
+}
+
+/// A part of a length, in 1,024ths.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Fraction(u16);
+
+impl Fraction {
+    const ALL: u64 = 1024;
+
+    /// Rounded up, and no more than the whole.
+    pub fn of(part: u64, whole: u64) -> Self {
+        Self(part.saturating_mul(Self::ALL).div_ceil(whole.max(1)).min(Self::ALL) as u16)
+    }
+
+    /// This part of so many bytes.
+    pub fn scale(self, bytes: u64) -> u64 {
+        bytes.saturating_mul(self.0.into()).div_ceil(Self::ALL).min(bytes)
+    }
 }
 
 /// Tells a store to free what no manifest needs, although the versions live on.

@@ -1,8 +1,10 @@
 """What keeps a version, what lets it go, and who gets its room."""
 
+import os
 import shutil
 import signal
-from concurrent.futures import ThreadPoolExecutor, wait
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -10,7 +12,7 @@ from safetensors.numpy import save_file
 
 import reshard
 
-from .rig import PATIENCE, Remote, publish, until
+from .rig import COMMAND, PATIENCE, Remote, publish, until
 
 
 def noise(size: int) -> np.ndarray:
@@ -234,19 +236,27 @@ def test_an_import_waits_for_the_room_of_a_version_that_was_just_removed(make_cl
     with store.writer("old", [reshard.Shard("w", array)], timeout=PATIENCE) as writer:
         writer.publish()
 
-    def most_room() -> int:
-        return max(it["room_bytes"] for it in until(cluster.status, "a status")["nodes"] if it["store"])
+    def are_full() -> bool:
+        # A store that is late with its heartbeats has no known room.
+        rooms = [it["room_bytes"] for it in until(cluster.status, "a status")["nodes"] if it["store"]]
+        return None not in rooms and max(rooms) < array.size
 
-    until(lambda: most_room() < array.size, "the stores to report")
+    until(are_full, "the stores to report")
     for host in cluster.of("store"):
         host.node.send_signal(signal.SIGSTOP)
     store.remove("old", 1, timeout=PATIENCE)
-    with ThreadPoolExecutor() as pool:
-        importing = pool.submit(cluster.cli, "import", "m", path, timeout=PATIENCE)
-        wait([importing], timeout=2)
+    command = [*COMMAND, "import", "m", path, "--timeout", str(PATIENCE)]
+    ours = {
+        "RESHARD_URL": cluster.url,
+        "RESHARD_SOCKET": str(cluster.folder / "none.sock"),
+        "RESHARD_LOG": "info",
+    }
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True, env=os.environ | ours) as importing:
+        has_waited = any("waiting until" in line for line in importing.stderr)
         for host in cluster.of("store"):
             host.node.send_signal(signal.SIGCONT)
-        assert importing.result().returncode == 0, importing.result()
+        said = importing.stderr.read()
+    assert has_waited and importing.returncode == 0, said
     trainer.close()
 
 

@@ -9,7 +9,7 @@ use reshard_base::timing::{NODE_DEAD_AFTER, SAVING_PUT_OFF_AT_MOST};
 use reshard_catalog::{Model, Version, trail_share};
 use reshard_wire::{Durability, PublishId, Time, VersionInfo};
 
-use crate::{Step, nodes::Nodes, repair::Repair, room::room_of};
+use crate::{Step, nodes::Nodes, repair::Repair, room::known_room};
 
 /// Versions come due once they are this share of the trail that a model may have.
 pub(super) const DUE_AT_SHARE: f64 = 0.25;
@@ -19,8 +19,8 @@ pub(super) const DUE_AT_SHARE: f64 = 0.25;
 pub(super) struct Outlook {
     /// Whether a store is away, leaving or short of room, or a copy must be made again.
     is_troubled: bool,
-    /// The least room of any store, on its disk and in its memory.
-    least_room_bytes: Option<[u64; 2]>,
+    /// The least room that any store has told of, on its disk and in its memory.
+    least_room_bytes: [Option<u64>; 2],
 }
 
 impl Outlook {
@@ -29,22 +29,25 @@ impl Outlook {
         let has_trouble = catalog.stores.iter().any(|(id, store)| {
             store.draining || nodes.silence(step, *id) > NODE_DEAD_AFTER || nodes.is_short_of_room(step, *id)
         });
-        let least = |durability| catalog.stores.keys().map(|id| room_of(step, nodes, *id, durability)).min();
+        let least = |durability| {
+            catalog.stores.keys().filter_map(|id| known_room(step, nodes, *id, durability)).min()
+        };
         Self {
             is_troubled: has_trouble || !catalog.restarting.is_empty() || repair.has_copies_to_make(),
-            least_room_bytes: least(Durability::Disk).zip(least(Durability::Memory)).map(Into::into),
+            least_room_bytes: [Durability::Disk, Durability::Memory].map(least),
         }
     }
 
     /// Whether the model's versions can't be put off. Those that wait take room, and a pass adds bases.
     pub fn presses(&self, step: &Step, model: &Model) -> bool {
-        let lacks_room = |(Version { info, .. }, [disk, memory]): (&Version, [u64; 2])| {
+        let lacks_room = |Version { info, .. }: &Version| {
+            let [disk, memory] = self.least_room_bytes;
             let VersionInfo { bytes, durability, .. } = **info;
             let all_bytes = bytes.saturating_mul(model.settings.copies.count() as u64);
             let room_bytes = if durability == Durability::Disk { disk } else { memory };
-            room_bytes < all_bytes / step.catalog.stores.len().max(1) as u64
+            room_bytes.is_some_and(|room| room < all_bytes / step.catalog.stores.len().max(1) as u64)
         };
-        self.is_troubled || model.unsaved().next_back().zip(self.least_room_bytes).is_some_and(lacks_room)
+        self.is_troubled || model.unsaved().next_back().is_some_and(lacks_room)
     }
 }
 

@@ -257,9 +257,13 @@ fn a_publish_waits_until_a_lease_is_silent_and_then_for_its_room() {
     // A new leader doesn't know for how long the holder has been silent.
     rig.change_leader();
     assert_eq!(lasts(&mut rig, &[full]), Some(32));
-    assert!(rig.catalog.models[MODEL].versions.is_empty() && make_room(&mut rig));
-    rig.pass(5, &[]);
-    assert!(!make_room(&mut rig));
+    assert!(rig.catalog.models[MODEL].versions.is_empty());
+    for freeing in [vec![crate::rig::FIRST], vec![]] {
+        let standing =
+            reshard_wire::Standing { freeing: freeing.iter().copied().collect(), ..Default::default() };
+        rig.pass(10, &[crate::rig::heartbeat_with(1, None, standing)]);
+        assert_eq!(make_room(&mut rig), !freeing.is_empty());
+    }
     assert_refused(rig.ask(keep(hold, Tenure::Hour, None)), ErrorKind::NotFound, "");
 }
 

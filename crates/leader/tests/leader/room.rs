@@ -5,10 +5,10 @@ use reshard_catalog::{Command, Commit, NewGroup};
 use reshard_leader::Event;
 use reshard_plan::{DType, Declaration, Layout, Shard};
 use reshard_wire::{
-    ExtentId, FeatureLevel, FeatureLevels, HoldId, HolderId, Inventory, Placed, PublishId, Selector,
-    Standing,
+    ExtentId, FeatureLevel, FeatureLevels, Fraction, HoldId, HolderId, Inventory, Placed, PublishId,
+    Selector, Standing,
     change::{ArchiveChange, Change},
-    message::{CatalogRequest, CatalogResponse, Keeping, Lack},
+    message::{CatalogRequest, CatalogResponse, Heartbeat, Keeping, Lack},
 };
 
 use crate::{
@@ -98,6 +98,45 @@ fn no_lease_yields_to_a_publish_that_would_not_fit_even_then() {
         [(lack(1, 3), (false, [2, 2])), (lack(3, 1), (false, [2, 2])), (lack(2, 1), (true, [1, 1]))]
     {
         assert_eq!(ask(&mut with_two_models(false), lack.clone()), outcome, "{lack:?}");
+    }
+}
+
+/// Has the first store's heartbeats say this too.
+fn tell(rig: &mut Rig, edit: impl FnOnce(&mut Heartbeat)) {
+    let mut beats = beats(0);
+    let CatalogRequest::Heartbeat(beat) = &mut beats[0] else { unreachable!() };
+    edit(beat);
+    rig.pass(1, &beats);
+}
+
+#[test]
+fn a_lease_yields_to_extents_that_fit_only_since_they_shrink() {
+    for (group, outcome) in [(2, (true, [1, 1])), (1, (false, [2, 2]))] {
+        let rig = &mut with_two_models(false);
+        tell(rig, |beat| beat.standing.shrinkage = [(group, Fraction::of(2, 3))].into());
+        assert_eq!(ask(rig, lack(1, 3)), outcome);
+    }
+}
+
+#[test]
+fn a_publish_waits_for_the_room_of_a_removed_version_for_as_long_as_a_store_is_freeing_it() {
+    let removed = PublishId { group: 1, sequence: 0 };
+    let edits: [fn(&mut Heartbeat, PublishId); 2] = [
+        |beat, publish| beat.standing.freeing = [publish].into(),
+        |beat, publish| {
+            let sound = [ExtentId { publish, index: 0 }].into_iter().collect();
+            beat.inventory = Some(Inventory { sound, ..Default::default() });
+        },
+    ];
+    for edit in edits {
+        let rig = &mut with_two_models(false);
+        let holds = rig.catalog.holds.iter().filter(|(_, hold)| hold.model == "a").map(|(id, _)| *id);
+        rig.catalog.apply(Command::Release(holds.collect())).unwrap();
+        for _ in 0..10 {
+            tell(rig, |beat| edit(beat, removed));
+            assert_eq!(ask(rig, lack(1, 1)), (true, [1, 2]), "no lease yields meanwhile");
+        }
+        assert_eq!(ask(rig, lack(1, 3)), (false, [1, 2]));
     }
 }
 

@@ -11,7 +11,12 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_base::{Error, ErrorKind, Result};
-use reshard_wire::{Durability, PublishId, Standing, chain::Link, message::Deletions, salvage::RepairOrder};
+use reshard_wire::{
+    Durability, PublishId, Standing,
+    chain::{Link, State},
+    message::Deletions,
+    salvage::RepairOrder,
+};
 
 use super::{
     Compactor,
@@ -26,11 +31,13 @@ const SHORT_BELOW_ONE_IN: u64 = 8;
 const PUBLISHES_AHEAD: u64 = 2;
 /// The most writer groups whose refusals are remembered.
 const REFUSALS_KEPT: usize = 16;
+/// How many new bases may turn out not to fit before a write is refused. Each costs the reading of a chain.
+const FOLDS_TRIED_IN_VAIN: usize = 4;
 const MIB: f64 = (1 << 20) as f64;
 
 /// The use of the disk, or of the memory by copies that have no file.
 #[derive(Clone, Copy, Default)]
-struct Account {
+pub(crate) struct Account {
     kept_bytes: u64,
     free_bytes: u64,
     /// What compaction could add to that.
@@ -85,9 +92,9 @@ pub(super) struct Room {
 impl Compactor {
     /// How it is doing, for the leader.
     pub fn standing(&self) -> Standing {
+        let index = self.chains.index.lock();
         let [disk, memory] = *self.room.accounts.lock();
         let refusals = self.room.refusals.lock().values().map(|it| (it.publish, it.reason.clone())).collect();
-        let index = self.chains.index.lock();
         Standing {
             process: index.process(),
             unchecked_files: index.all_sound().filter(|copy| !copy.checked.load(Relaxed)).count() as u64,
@@ -97,6 +104,8 @@ impl Compactor {
             memory_room_bytes: (memory.capacity_bytes() > 0).then(|| memory.room_bytes()),
             is_short: [disk, memory].iter().any(|account| account.kept_bytes > 0 && account.is_short()),
             refusals,
+            freeing: index.leaving.publishes(),
+            shrinkage: self.chains.files.shrinkage.recent(),
             ..Default::default()
         }
     }
@@ -110,7 +119,8 @@ impl Compactor {
         let room_after = |round: &Vec<PublishId>| {
             dead.extend(round);
             let index = self.chains.index.lock();
-            let (before_bytes, mut rest) = (index.bytes_on_disk(), index.without(&dead));
+            let before_bytes = index.bytes_on_disk() + index.leaving.held_bytes();
+            let mut rest = index.without(&dead);
             drop(index);
             let folds = Fold::for_room(&rest).filter(|fold| fold.is_on_disk() == on_disk);
             let chains = folds.map(|fold| fold.chain).collect();
@@ -213,8 +223,8 @@ impl Compactor {
         if copy.link.is_some() || credit_bytes > 0 {
             return self.save_making_room(copy, credit_bytes);
         }
-        let len = u64::from(copy.seal.len);
-        {
+        let mut own_bytes = 0;
+        let admit = |len| {
             let mut incoming_bytes = self.room.incoming_bytes.lock();
             let [disk, _] = self.take_stock()?;
             let wanted_bytes = if insists { disk.wanted_bytes / PUBLISHES_AHEAD } else { disk.wanted_bytes };
@@ -224,10 +234,14 @@ impl Compactor {
                     "another chain doesn't fit in the store's --disk: {kept} of {capacity} bytes are in use"
                 )));
             }
-            *incoming_bytes += len;
-        }
-        let saved = self.save_making_room(copy, 0);
-        *self.room.incoming_bytes.lock() -= len;
+            (*incoming_bytes, own_bytes) = (*incoming_bytes + len, len);
+            Ok(())
+        };
+        let saved = match copy.save_if(&self.chains.files, 0, admit) {
+            Err(error) if error.kind == ErrorKind::Full && own_bytes > 0 => self.save_making_room(copy, 0),
+            saved => saved,
+        };
+        *self.room.incoming_bytes.lock() -= own_bytes;
         saved
     }
 
@@ -259,13 +273,29 @@ impl Compactor {
         }
         let _turn = self.disk_turn.lock();
         self.chains.index.lock().set_tight(true);
+        let mut too_large = BTreeSet::new();
         loop {
             saved = copy.save(&self.chains.files, credit_bytes);
-            let fold = is_full(&saved).then(|| best_fold(&self.chains.index.lock(), true)).flatten();
-            // A chain that turns out to be damaged is in quarantine now, and another may do.
-            if !matches!(fold.map(|fold| self.fold_on_disk(fold)), Some(Ok(()) | Err(Fault::Damaged(_)))) {
+            if !is_full(&saved) || !self.fold_for_a_write(&mut too_large) {
                 return saved;
             }
+        }
+    }
+
+    /// Tries the fold that gains most, and tells whether the write is worth another try. A new base may shrink less than
+    /// the old one did, and so be `too_large` where that of a lesser fold fits.
+    fn fold_for_a_write(&self, too_large: &mut BTreeSet<State>) -> bool {
+        let is_untried = |fold: &Fold| fold.is_on_disk() && !too_large.contains(&fold.chain.head().state());
+        let fold = Fold::for_room(&self.chains.index.lock()).filter(is_untried).max_by_key(Fold::gain_bytes);
+        let Some(fold) = fold else { return false };
+        let state = fold.chain.head().state();
+        match self.fold_on_disk(fold) {
+            // A chain that turns out to be damaged is in quarantine now, and another may do.
+            Ok(()) | Err(Fault::Damaged(_)) => true,
+            Err(Fault::Failed(error)) if error.kind == ErrorKind::Full => {
+                too_large.insert(state) && too_large.len() < FOLDS_TRIED_IN_VAIN
+            }
+            Err(_) => false,
         }
     }
 
@@ -293,7 +323,8 @@ impl Compactor {
     }
 
     /// Makes the accounts of the disk and of the memory, and forgets the refusals that there is room for now.
-    fn take_stock(&self) -> Result<[Account; 2]> {
+    pub(crate) fn take_stock(&self) -> Result<[Account; 2]> {
+        let gone = self.chains.index.lock().leaving.gone();
         let (free_bytes, open_groups) =
             (self.chains.files.free_bytes()?, self.chains.open_groups.borrow().clone());
         let mut index = self.chains.index.lock();
@@ -309,6 +340,7 @@ impl Compactor {
             room_bytes.saturating_add(bytes_of(&index, *publish, *on_disk)) < *needs_bytes
         });
         *self.room.accounts.lock() = [disk, memory];
+        index.leaving.note_counted(gone);
         Ok([disk, memory])
     }
 }

@@ -3,13 +3,14 @@
 //! Only files of one form mend each other block by block. So an extent that an earlier release may have written plain stays
 //! plain on every store, and any other takes the form that its bytes give.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::{Condvar, Mutex};
-use reshard_base::{Error, Result};
+use reshard_base::{Error, ErrorKind, Result};
 use reshard_memory::Buffer;
 use reshard_plan::CHUNK_BYTES;
-use reshard_wire::Seal;
+use reshard_wire::{Fraction, Seal};
+use tokio::time::Instant;
 
 use super::{ExtentFile, Files, chunk_len};
 use crate::{
@@ -20,6 +21,28 @@ use crate::{
 
 /// How many coded files are written at a time. Each has a buffer outside the budget, and so many keep any disk busy.
 const CODED_AT_ONCE: usize = 8;
+
+/// How long the leader is told of a refused file's length. A writer waits for room for no longer.
+const SHRINKAGE_TOLD_FOR: Duration = reshard_base::timing::STORES_UNREACHABLE_FOR;
+
+/// How short the coded files are for which there was no room, by writer group. Writers know only the plain lengths.
+#[derive(Default)]
+pub(crate) struct Shrinkage(Mutex<BTreeMap<u64, (Fraction, Instant)>>);
+
+impl Shrinkage {
+    fn note(&self, seal: &Seal, coded: Coded) {
+        let share = Fraction::of(coded.body_len() as u64, seal.len.into());
+        let mut groups = self.0.lock();
+        let least = groups.get(&seal.id.publish.group).map_or(share, |(known, _)| share.min(*known));
+        groups.insert(seal.id.publish.group, (least, Instant::now()));
+    }
+
+    pub fn recent(&self) -> BTreeMap<u64, Fraction> {
+        let mut groups = self.0.lock();
+        groups.retain(|_, (_, when)| when.elapsed() < SHRINKAGE_TOLD_FOR);
+        groups.iter().map(|(group, (share, _))| (*group, *share)).collect()
+    }
+}
 
 /// Counts the coded files that are being written.
 #[derive(Default)]
@@ -74,9 +97,12 @@ impl Files {
             if let Some(coded) = Coded::encode(bytes, &mut room) {
                 let header = Header::of_coded(seal, coded);
                 if let Some(tail) = self.prove(seal, coded, &header, &room)? {
-                    let (body, credit_bytes) =
-                        (&room[..coded.body_len()], credit(crate::file_bytes(coded.body_len()))?);
-                    return self.write_with(&header, body, &tail, credit_bytes);
+                    let write = |credit| self.write_with(&header, &room[..coded.body_len()], &tail, credit);
+                    let written = credit(crate::file_bytes(coded.body_len())).and_then(write);
+                    if written.as_ref().is_err_and(|error| error.kind == ErrorKind::Full) {
+                        self.shrinkage.note(seal, coded);
+                    }
+                    return written;
                 }
                 tracing::error!(
                     "{} doesn't give its checksums once coded; this host's memory may be failing",

@@ -176,9 +176,9 @@ impl Index {
         let is_needless = |id: &ExtentId| scope.contains(id) && !needed.contains(id);
         let wholes = self.wholes.extract_if(.., |id, _| is_needless(id));
         let deltas = self.deltas.extract_if(.., |id, _| scope.contains(id) && !useful_deltas.contains(id));
-        wholes.chain(deltas).for_each(|(_, copy)| copy.free());
+        wholes.chain(deltas).for_each(|(_, copy)| self.leaving.add(&copy));
         let damaged = self.damaged.extract_if(.., |id, _| is_needless(id));
-        damaged.flat_map(|(_, copies)| copies).for_each(|copy| copy.free());
+        damaged.flat_map(|(_, copies)| copies).for_each(|copy| self.leaving.add(&copy));
         self.unlisted.retain(|id| !is_needless(id));
         self.heirlooms.retain(|id| !is_needless(id));
         self.uncounted.add_all(scope);

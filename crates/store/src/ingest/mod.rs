@@ -140,10 +140,13 @@ impl Ingest {
             }
             self.chains.traffic.note();
         }
-        let link = self.chains.index.lock().delta(state).and_then(|delta| delta.link.clone());
-        let is_delta = link.as_ref().is_some_and(|link| Some(link.parent) == parent);
-        let file_bytes =
-            crate::file_bytes(link.map_or(offer.seal.len as usize, |it| DeltaFrame::of(&it).len()));
+        // The delta, if it has that beside the whole.
+        let kept = self.chains.index.lock().sound(state.id).next_back().cloned();
+        let link = kept.as_ref().and_then(|copy| copy.link.as_ref());
+        let is_delta = link.is_some_and(|link| Some(link.parent) == parent);
+        let plain_bytes =
+            crate::file_bytes(link.map_or(offer.seal.len as usize, |it| DeltaFrame::of(it).len()));
+        let file_bytes = kept.and_then(|copy| copy.file.get().map(ExtentFile::bytes)).unwrap_or(plain_bytes);
         reply(connection, StoreResponse::Kept { is_delta, file_bytes }, &[]).await
     }
 

@@ -74,6 +74,7 @@ impl NodeStatus {
             unchecked_files,
             refusal: _,
             room_bytes,
+            freeing,
             draining: _,
             scrub_overdue: _,
             disk_trouble: _,
@@ -84,6 +85,7 @@ impl NodeStatus {
         } = self;
         whole_reads.retain(|read| scope.has(&read.model));
         (*unchecked_files, *room_bytes) = (0, None);
+        freeing.clear();
         if scope.brand(*id) != *id {
             *usage = Usage::default();
         }

@@ -208,6 +208,9 @@ pub struct NodeStatus {
     pub refusal: Option<String>,
     /// How much more its store could keep on its disk, if that is known.
     pub room_bytes: Option<u64>,
+    /// The publishes that have been removed, and whose room that doesn't include yet.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub freeing: Vec<PublishId>,
     /// Whether its extents are being moved away.
     pub draining: bool,
     /// Whether it has yet to confirm to this leader that it refuses every revoked credential.
