@@ -321,8 +321,9 @@ impl Levelling {
             let standing = nodes.standing(step, id).filter(|_| !nodes.heard[&id].unready)?;
             let is_resting = self.rests.get(&id).is_some_and(|rest| step.now < rest.until);
             let is_slow = nodes.has_disk_trouble(id);
-            let room_bytes = (!is_resting && !is_slow && !nodes.is_short_of_room(step, id))
-                .then(|| standing.room_bytes.saturating_sub(standing.capacity_bytes / KEPT_FREE_ONE_IN));
+            let room_bytes =
+                (!is_resting && !is_slow && !nodes.is_disputed(id) && !nodes.is_short_of_room(step, id))
+                    .then(|| standing.room_bytes.saturating_sub(standing.capacity_bytes / KEPT_FREE_ONE_IN));
             Some((id, Scale { load_bytes: 0, room_bytes }))
         });
         scales.collect()

@@ -491,7 +491,7 @@ impl State {
     /// Saving waits until an extent's copies are in different racks, but never for a rack that can't take one.
     fn racks(&self, step: &Step) -> Racks {
         let nodes = &self.nodes;
-        Racks::new(&nodes.stores(step), |id| {
+        nodes.racks(step, |id| {
             !(nodes.has_disk_trouble(id)
                 || nodes.is_short_of_room(step, id)
                 || self.repair.keeps_failing(nodes, id)

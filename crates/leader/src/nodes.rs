@@ -1,8 +1,12 @@
 //! Who is alive, what each store has, and who reads what.
 
+mod places;
 mod replacements;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use reshard_base::{
     Error, NodeId, Result, Scope,
@@ -72,7 +76,6 @@ pub(super) struct Node {
     heard_as_store: Option<Time>,
     inventory: Option<Inventory>,
     inventory_heard: Time,
-    registering: bool,
 }
 
 impl Node {
@@ -133,6 +136,10 @@ pub(super) struct Nodes {
     /// The last few commits, and the last few copies that repair has made. Inventories may not have them yet.
     committed: BTreeMap<PublishId, Vouched>,
     copied: BTreeMap<(ExtentId, NodeId), Vouched>,
+    /// The stores whose registration is on its way through the log.
+    registering: BTreeSet<NodeId>,
+    /// See [`Self::is_disputed`].
+    disputed: BTreeSet<NodeId>,
     pub hosts: Hosts,
 }
 
@@ -142,6 +149,8 @@ impl Nodes {
         Self {
             on_trial: BTreeMap::new(),
             silent: Vec::new(),
+            registering: BTreeSet::new(),
+            disputed: BTreeSet::new(),
             heard,
             started: now,
             earlier_silences,
@@ -165,7 +174,8 @@ impl Nodes {
         (node.address, node.host) = (beat.peer.address.clone(), beat.host.clone());
         (node.heard_before, node.heard, node.usage) = (heard_before, step.now, beat.usage);
         (node.unready, node.store) = (beat.condition.unready, beat.store);
-        (node.place, node.feature_levels) = (beat.place.clone(), beat.condition.feature_levels);
+        let has_new_place = std::mem::replace(&mut node.place, beat.place.clone()) != beat.place;
+        node.feature_levels = beat.condition.feature_levels;
         node.credentials = *beat.condition.credentials.unwrap_or_default();
         node.version = beat.condition.version;
         node.scrub_overdue = beat.condition.scrub_overdue;
@@ -190,16 +200,17 @@ impl Nodes {
 
         let registered = catalog.stores.get(&beat.peer.id);
         let current = registered.is_some_and(|store| {
-            store.address == node.address && store.host == node.host && store.place == node.place
+            let has_moved = has_new_place && store.place != node.place;
+            store.address == node.address && store.host == node.host && !has_moved
         }) && !catalog.displaced.contains(&beat.peer.id)
             && (node.standing.is_stopping || !catalog.restarting.contains(&beat.peer.id));
         let store = beat.peer.id;
-        if beat.store && !current && !std::mem::replace(&mut node.registering, true) {
+        if beat.store && !current && self.registering.insert(store) {
             note_move(step, &beat.peer);
-            let register =
-                Command::RegisterStore { peer: beat.peer.clone(), host: beat.host, place: beat.place };
-            step.propose(Pending::Register(store), register);
+            let (peer, place) = (beat.peer.clone(), self.place_for(step, store));
+            step.propose(Pending::Register(store), Command::RegisterStore { peer, host: beat.host, place });
         }
+        let node = &self.heard[&store];
         let publishes = node.inventory.as_ref().map(Inventory::publishes).unwrap_or_default();
         let is_open = |group: &u64| catalog.groups.get(group).is_some_and(|group| group.ended.is_none());
         let groups = publishes.iter().map(|publish| publish.group).collect();
@@ -241,7 +252,7 @@ impl Nodes {
     }
 
     pub fn registered(&mut self, id: NodeId) {
-        self.heard.entry(id).and_modify(|node| node.registering = false);
+        self.registering.remove(&id);
     }
 
     pub fn forget(&mut self, id: NodeId) {
@@ -260,7 +271,8 @@ impl Nodes {
         self.copied.insert((extent, store), Vouched { asked, answered: step.now });
     }
 
-    pub fn tick(&mut self, step: &Step) {
+    pub fn tick(&mut self, step: &mut Step) {
+        self.review_places(step);
         let stores = step.catalog.stores.keys().copied();
         self.silent = stores.filter(|id| self.silence(step, *id) > NODE_DEAD_AFTER).collect();
         self.committed.retain(|_, word| step.now <= word.answered + WORD_KEPT_FOR);

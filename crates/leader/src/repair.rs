@@ -292,7 +292,7 @@ impl Repair {
         let lost: BTreeSet<_> = catalog.stores.keys().filter(|id| nodes.is_lost(step, **id)).collect();
         let missed_before = std::mem::take(&mut self.missed);
         (self.wanted, self.load) = Default::default();
-        let (racks, mut spare) = (Racks::new(&nodes.stores(step), |_| true), Vec::new());
+        let (racks, mut spare) = (nodes.racks(step, |_| true), Vec::new());
         for (extent, placed) in catalog.extents() {
             let copies = catalog.copies_of(extent.publish);
             if placed.holders.len() > copies
@@ -349,6 +349,9 @@ impl Repair {
         // Otherwise the holder that is away would stay, and the only copy in reach would move.
         let pair =
             racks.crowded(&holders).filter(|pair| pair.iter().all(|id| nodes.serves(step, *id, extent)))?;
+        if let Some(disputed) = pair.into_iter().find(|id| nodes.is_disputed(*id)) {
+            return Some((Need::SameRack, disputed));
+        }
         // When a rack is back, levelling moves the copy there for less.
         if self.levelling.is_claimed(step, nodes, extent, pair) {
             return None;
@@ -468,7 +471,10 @@ impl Repair {
         let catalog = step.catalog;
         let placed = placement(step, extent)?;
         let kept = if need == Need::TooFew { placed.holders } else { placed.holders.without(from) };
-        let fit = |id: &NodeId| catalog.fit(*id, from, kept);
+        let fit = |id: &NodeId| {
+            let fit = catalog.fit(*id, from, kept);
+            Fit { shares_a_rack: fit.shares_a_rack || nodes.is_disputed(*id), ..fit }
+        };
         let is_only_slow =
             need == Need::Lost && self.laggards.contains(&from) && nodes.serves(step, from, extent);
         let fits = |id: &NodeId| {
@@ -478,7 +484,7 @@ impl Repair {
                 && placed.holders.contains(&from)
                 && catalog.can_add(kept, *id)
                 && (need == Need::TooFew || catalog.spares_stand_in(&placed, from, *id))
-                && (need != Need::SameRack || fit(id) == Fit::default())
+                && (need != Need::SameRack || *id != from && fit(id) == Fit::default())
                 && (need != Need::Draining || !catalog.gives_up_a_rack(placed.holders, from, *id))
                 && (!is_only_slow || fit(id).shares_a_rack <= fit(&from).shares_a_rack)
         };

@@ -8,7 +8,6 @@ use super::{State, Step};
 use reshard_catalog::{Catalog, Parked};
 use reshard_wire::{
     ClusterStatus, GroupPhase, GroupStatus, Holders, NodeStatus, ParkedStatus, PublishId, launch::LaunchId,
-    placement::Racks,
 };
 
 /// The process of each node that has just answered a question.
@@ -59,7 +58,7 @@ impl State {
         let (catalog, nodes, mut all) = (step.catalog, &self.nodes, Copies::default());
         let has_answered =
             |id: &&NodeId| answers.is_none_or(|it| it.get(id) == Some(&nodes.heard[id].standing.process));
-        let racks = Racks::new(&nodes.stores(step), |_| true);
+        let racks = nodes.racks(step, |_| true);
         let open = Vec::from_iter(catalog.stores.iter().filter(|(_, it)| !it.draining).map(|(id, _)| *id));
         let may_be_hidden = nodes.may_hide_copies(step);
         for (extent, placed) in catalog.extents_in(scope) {

@@ -27,6 +27,18 @@ impl Place {
         Ok(Self { site: checked("site", site)?, rack: checked("rack", rack)? })
     }
 
+    /// The place of a host whose stores name these. One that names no site or no rack has that of the others, and two
+    /// names for either give `None`.
+    pub fn of_host<'a>(stores: impl IntoIterator<Item = &'a Self>) -> Option<Self> {
+        let join = |one: Option<Arc<str>>, other: &Option<Arc<str>>| match (one, other) {
+            (Some(one), Some(other)) if one != *other => None,
+            (one, other) => Some(one.or_else(|| other.clone())),
+        };
+        stores.into_iter().try_fold(Self::default(), |host, store| {
+            Some(Self { site: join(host.site, &store.site)?, rack: join(host.rack, &store.rack)? })
+        })
+    }
+
     /// Whether bytes between the two cross a link between sites.
     pub fn is_far_from(&self, other: &Self) -> bool {
         self.site != other.site

@@ -12,7 +12,7 @@ use reshard_wire::{
 
 use crate::{
     reverts::{assert_put_off, confirmed, revert},
-    rig::{FIRST, MODEL, Rig, assert_refused, closing},
+    rig::{FIRST, MODEL, Rig, assert_refused, closing, placed},
     sources::{holders, receipt_on, with_three_holders},
     upkeep::{guidance, report},
 };
@@ -77,6 +77,56 @@ fn a_version_is_saved_only_once_repair_has_put_its_copies_in_two_racks() {
     rig.answer(5, Ok(()));
     assert!(holders(rig).contains(&5) && rig.status().problems().is_empty());
     assert_eq!(state_after(rig, 2, beats), VersionState::Saved);
+}
+
+/// [`beats`] in which the store `twin` is on the host of store 1. An empty name is no rack.
+fn beats_with_twin(racks: &[&str], twin: usize) -> Vec<CatalogRequest> {
+    let mut all = beats(racks);
+    let [CatalogRequest::Heartbeat(first), CatalogRequest::Heartbeat(twin)] =
+        all.get_disjoint_mut([0, twin - 1]).unwrap()
+    else {
+        unreachable!()
+    };
+    twin.host.clone_from(&first.host);
+    all
+}
+
+#[test]
+fn a_store_that_names_no_rack_is_in_that_of_its_host() {
+    for racks in [["", "a", "a", "b"], ["a", "a", "", "b"]] {
+        let beats = &beats_with_twin(&racks, 3);
+        let rig = &mut committed_among(beats, 2);
+        assert_eq!((state_after(rig, 5, beats), rig.asked_stores()), (VersionState::Committed, vec![4]));
+        rig.answer(4, Ok(()));
+        assert_eq!((state_after(rig, 2, beats), rig.status().health()), (VersionState::Saved, "healthy"));
+    }
+}
+
+#[test]
+fn a_drained_store_that_is_down_does_not_keep_its_host_out_of_its_rack() {
+    let mut rig = Rig::with_group(1);
+    rig.pass(1, &beats_with_twin(&["", "", "", ""], 3));
+    rig.catalog.stores.get_mut(&NodeId(1)).unwrap().draining = true;
+    rig.catalog.apply(Command::AnnounceRestart(NodeId(1))).unwrap();
+    rig.pass(1, &beats_with_twin(&["", "a", "a", "b"], 3)[1..]);
+    assert!(rig.catalog.is_crowded(&[placed([2, 3])]) && !rig.catalog.is_crowded(&[placed([3, 4])]));
+    assert!(rig.catalog.stores[&NodeId(1)].draining && rig.catalog.restarting.contains(&NodeId(1)));
+}
+
+#[test]
+fn a_host_whose_stores_name_two_racks_is_no_second_rack_and_fails_the_check() {
+    for racks in [["a", "b", "b", "a"], ["b", "b", "a", "a"]] {
+        let beats = &beats_with_twin(&racks, 3);
+        let rig = &mut committed_among(beats, 2);
+        assert_eq!(state_after(rig, 5, &beats[..3]), VersionState::Committed, "the other rack is away");
+        rig.answer(4, Err(Error::unavailable("it is away")));
+        assert_eq!((state_after(rig, 5, beats), rig.asked_stores()), (VersionState::Committed, vec![4]));
+        rig.answer(4, Ok(()));
+        assert_eq!((state_after(rig, 2, beats), holders(rig)), (VersionState::Saved, vec![4, 2]));
+        let problems = rig.status().problems();
+        assert!(problems.len() == 1 && problems[0].contains("name different racks"), "{problems:?}");
+        assert!(rig.status().obstacles_to_a_restart().is_empty());
+    }
 }
 
 #[test]

@@ -40,6 +40,10 @@ type Rack = (usize, usize);
 pub struct Racks {
     by_store: BTreeMap<NodeId, Rack>,
     open: BTreeSet<Rack>,
+    /// The stores of the hosts that may be in any rack.
+    disputed: BTreeSet<NodeId>,
+    /// The racks of the others, be they open or not.
+    certain: BTreeSet<Rack>,
 }
 
 impl Racks {
@@ -58,6 +62,15 @@ impl Racks {
         racks
     }
 
+    /// These stores' hosts count as no second rack, since their stores name different ones.
+    pub fn disputing(mut self, disputed: &BTreeSet<NodeId>) -> Self {
+        if !disputed.is_empty() {
+            let others = self.by_store.iter().filter(|(id, _)| !disputed.contains(id));
+            (self.certain, self.disputed) = (others.map(|(_, rack)| *rack).collect(), disputed.clone());
+        }
+        self
+    }
+
     /// Whether the holders are [crowded](Self::crowded), and all would be lost with one rack.
     pub fn are_in_one(&self, holders: &[NodeId]) -> bool {
         holders.windows(2).all(|pair| self.by_store.get(&pair[0]) == self.by_store.get(&pair[1]))
@@ -65,14 +78,20 @@ impl Racks {
     }
 
     /// Two of the holders that share a rack, although an open rack at their site has no copy.
+    ///
+    /// A disputed host may share the rack of any other holder. The catalog doesn't know that, and would acknowledge the
+    /// version. So for such a pair a rack counts even while it isn't open.
     pub fn crowded(&self, holders: &[NodeId]) -> Option<[NodeId; 2]> {
         let rack = |id: &NodeId| self.by_store.get(id);
-        let is_unused = |open| holders.iter().all(|id| rack(id) != Some(open));
+        let is_unused = |open| holders.iter().all(|id| rack(id) != Some(open) || self.disputed.contains(id));
         let mut pairs =
             holders.iter().enumerate().flat_map(|(at, id)| holders[..at].iter().map(|first| [*first, *id]));
         pairs.find(|[first, second]| {
-            let shared = rack(first).filter(|it| rack(second) == Some(it));
-            shared.is_some_and(|&(site, _)| self.open.range((site, 0)..(site + 1, 0)).any(is_unused))
+            let (shared, racks) = match [first, second].map(|id| self.disputed.contains(id)) {
+                [false, false] => (rack(first).filter(|it| rack(second) == Some(it)), &self.open),
+                [is_first, _] => (rack(if is_first { second } else { first }), &self.certain),
+            };
+            shared.is_some_and(|&(site, _)| racks.range((site, 0)..(site + 1, 0)).any(is_unused))
         })
     }
 }

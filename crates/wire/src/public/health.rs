@@ -1,12 +1,15 @@
 //! Judging a [`ClusterStatus`], for the command, the page and the metrics alike.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use reshard_base::timing::{REPAIR_OVERDUE_AFTER, SAVING_OVERDUE_AFTER};
 
 use crate::{
-    ArchiveStatus, ClusterStatus, DiskTrouble, GroupPhase, HoldStatus, NodeStatus, SourceKey, StagingReport,
-    StagingState, limits::check_catalog_size, placement::share_a_rack,
+    ArchiveStatus, ClusterStatus, DiskTrouble, GroupPhase, HoldStatus, NodeStatus, Place, SourceKey,
+    StagingReport, StagingState, limits::check_catalog_size, placement::share_a_rack,
 };
 
 /// A voter this many entries behind has stopped following, whereas a few are always on their way.
@@ -41,7 +44,7 @@ impl ClusterStatus {
     /// Everything that weakens the cluster's promises, worst first. A stager that is gone weakens none.
     pub fn problems(&self) -> Vec<String> {
         let misplaced = [self.overdue_repairs(), self.crowded_copies(), self.crowded_voters()];
-        let misplaced = misplaced.into_iter().flatten().collect();
+        let misplaced = self.disputed_hosts().chain(misplaced.into_iter().flatten()).collect();
         [self.obstacles_to_a_restart(), misplaced, self.lacks_of_room(), self.failing_archives()].concat()
     }
 
@@ -152,6 +155,21 @@ impl ClusterStatus {
     fn overdue_repairs(&self) -> Option<String> {
         let (count, seconds) = (self.repairs_overdue, REPAIR_OVERDUE_AFTER.as_secs());
         (count > 0).then(|| format!("repair is overdue: {count} extents have waited for over {seconds} s"))
+    }
+
+    fn disputed_hosts(&self) -> impl Iterator<Item = String> {
+        let mut hosts = BTreeMap::<_, Vec<_>>::new();
+        for store in self.nodes.iter().filter(|node| node.store && !node.draining) {
+            hosts.entry(&store.host).or_default().push(store);
+        }
+        hosts.retain(|_, stores| Place::of_host(stores.iter().map(|store| &store.place)).is_none());
+        hosts.into_iter().map(|(host, stores)| {
+            let addresses = Vec::from_iter(stores.iter().map(|store| store.address.as_str())).join(" and ");
+            format!(
+                "the stores at {addresses} name different racks or sites for host {host:?}, so it counts as no second rack; \
+                 restart them with the same --rack and --site"
+            )
+        })
     }
 
     fn crowded_copies(&self) -> Option<String> {
