@@ -63,6 +63,11 @@ impl Chain {
             && self.due_on_disk(durability).all(|copy| copy.is_on_disk())
     }
 
+    /// Whether the disk has given all of it back, so that damaged files may go on its word.
+    pub fn is_read_back(&self) -> bool {
+        self.copies().all(|copy| copy.was_read_back.load(Relaxed) && copy.checked.load(Relaxed))
+    }
+
     /// Loads the deltas, and lets `work` read the head's chunks. It starts from the newest state that is in memory.
     pub fn read<T>(
         &self,

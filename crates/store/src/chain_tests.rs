@@ -556,6 +556,27 @@ async fn a_copy_that_was_mended_into_memory_replaces_its_damaged_file_once_the_d
     assert!(!is_damaged() && rig.confirms(0).await);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_damaged_file_goes_only_once_its_replacement_is_read_back_whoever_writes_that() {
+    for (writer, lies) in
+        ["background", "settling", "put"].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let rig = Rig::with_chain(0).await;
+        let base = rig.base_of(0);
+        let path = base.file.get().unwrap().path().to_owned();
+        rig.store.chains.index.lock().quarantine(&base, "the test says so");
+        drop(base);
+        rig.lies.store(lies, Relaxed);
+        rig.add_chain(0, if writer == "put" { Durability::Disk } else { Durability::Memory }).await;
+        if writer == "settling" {
+            rig.store.verifier.settle(state(0), Durability::Disk, Check::Unchecked).await.unwrap();
+        }
+        sleep(Duration::from_secs(20)).await;
+        rig.store.chains.files.keep_spares(|_, _| false);
+        assert_eq!(path.exists(), lies, "{writer}");
+    }
+}
+
 #[tokio::test]
 async fn a_store_whose_memory_is_full_folds_onto_its_disk() {
     let roomy = Rig::open(tempfile::tempdir().unwrap(), true);

@@ -56,6 +56,8 @@ pub(super) struct ExtentCopy {
     remains: OnceLock<Box<[u8]>>,
     /// Whether this process has written or verified it. Only then does it count towards a commit.
     pub checked: AtomicBool,
+    /// Whether this process has read its file back. Only then may it replace a file in quarantine.
+    pub was_read_back: AtomicBool,
     /// When it was made, or when its last reading back began.
     pub proven: Mutex<Instant>,
     /// Whether this process has read the delta's chain back since its publish closed, and seen it give the bytes of its seal.
@@ -99,6 +101,7 @@ impl ExtentCopy {
             remains: OnceLock::new(),
             checked: is_fresh.into(),
             proven: Instant::now().into(),
+            was_read_back: false.into(),
             was_rebuilt: false.into(),
             quarantined: false.into(),
             freed: false.into(),

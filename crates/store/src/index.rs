@@ -4,7 +4,7 @@
 //! A copy stays for as long as a listed extent rests on it: see [`ancestry`].
 //!
 //! A file in quarantine stays where it is, untouched, so a restart finds it again. It counts for nothing, but gives
-//! its good chunks to readers and to repair. It is freed once a synced copy has replaced it, or on the leader's word.
+//! its good chunks to readers and to repair. It is freed once its replacement has been read back, or on the leader's word.
 
 mod ancestry;
 mod heirlooms;
@@ -20,7 +20,7 @@ pub(super) use ancestry::Anchor;
 use heirlooms::Heirlooms;
 use leaving::Leaving;
 use reshard_base::{Error, Result};
-use reshard_wire::{Discard, Durability, ExtentId, Generation, Inventory, Ledger, PublishId, chain::State};
+use reshard_wire::{Discard, ExtentId, Generation, Inventory, Ledger, PublishId, chain::State};
 pub(super) use scope::Scope;
 
 use super::{
@@ -291,12 +291,12 @@ impl Index {
         self.insert(copy).map(|()| self.list(id))
     }
 
-    /// Frees a state's files in quarantine, if its chain is checked and on the disk. Those with other bytes under its id
+    /// Frees a state's files in quarantine, if its chain has been read back from the disk. Those with other bytes under its id
     /// stay, since only the catalog knows which were committed.
     pub fn free_replaced(&mut self, state: State) {
         let is_replaced = |copy: &Arc<ExtentCopy>| copy.digest == state.digest;
         if self.damaged.get(&state.id).is_some_and(|copies| copies.iter().any(is_replaced))
-            && self.chain(state).is_some_and(|chain| chain.is_settled(Durability::Disk))
+            && self.chain(state).is_some_and(|chain| chain.is_read_back())
         {
             let (replaced, others): (Vec<_>, Vec<_>) =
                 self.damaged.remove(&state.id).into_iter().flatten().partition(is_replaced);
@@ -306,10 +306,10 @@ impl Index {
         }
     }
 
-    /// The sound chains that would free a file in quarantine, if all of them were on the disk.
-    pub fn unsaved_replacements(&self) -> Vec<Chain> {
+    /// The sound chains that would free a file in quarantine, if all of them were on the disk and read back.
+    pub fn unproven_replacements(&self) -> Vec<Chain> {
         let chains = self.damaged.keys().filter_map(|id| self.chain(self.sound(*id).next()?.state()));
-        chains.filter(|chain| !chain.copies().all(|copy| copy.is_on_disk())).collect()
+        chains.filter(|chain| !chain.is_read_back()).collect()
     }
 
     /// Takes a copy in which damage was found out of the count, and all that rests on it, so that it is repaired.

@@ -8,7 +8,11 @@ mod room;
 mod stop;
 pub(crate) mod tally;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use reshard_base::{Error, Result};
@@ -299,6 +303,8 @@ impl Compactor {
             return Err(Error::unavailable(Error::from(fault).message).into());
         }
         file.forget_cache();
-        Ok(ExtentCopy::of_file(seal.clone(), None, file, true))
+        let base = ExtentCopy::of_file(seal.clone(), None, file, true);
+        base.was_read_back.store(true, Relaxed);
+        Ok(base)
     }
 }

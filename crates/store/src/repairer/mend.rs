@@ -271,12 +271,12 @@ impl Repairer {
         self.verifier.read_back_or_free(copy)
     }
 
-    /// Writes the sound chains of damaged files to the disk, where that failed at first or wasn't asked for. The leader
-    /// sees a sound copy, so no repair would come back to them.
+    /// Writes the sound chains of damaged files to the disk and reads them back, where that failed at first or wasn't asked
+    /// for. The leader sees a sound copy, so no repair would come back to them.
     pub(crate) async fn keep_replacing(self: Arc<Self>) {
         loop {
             sleep(REPLACE_EVERY).await;
-            let chains = self.chains.index.lock().unsaved_replacements();
+            let chains = self.chains.index.lock().unproven_replacements();
             for chain in chains {
                 if let Err(error) = self.blocking(move |part| part.save_replacement(&chain)).await {
                     tracing::warn!(%error, "can't replace a damaged file, and will try again");
@@ -291,6 +291,9 @@ impl Repairer {
             let credit_bytes = self.chains.index.lock().bytes_awaiting_repair();
             self.compactor.save_making_room(copy, credit_bytes)?;
             self.chains.index.lock().note_change(copy.seal.id);
+        }
+        for copy in chain.copies().filter(|copy| !copy.was_read_back.load(Relaxed)) {
+            self.verifier.verify(copy)?;
         }
         self.chains.index.lock().free_replaced(chain.head().state());
         Ok(())

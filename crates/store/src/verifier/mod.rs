@@ -144,6 +144,7 @@ impl Verifier {
             None => file.verify_and_lend(&copy.seal, visit),
         })?;
         *copy.proven.lock() = began;
+        copy.was_read_back.store(true, Relaxed);
         let mut index = self.chains.index.lock();
         if !copy.checked.swap(true, Relaxed) {
             index.note_check(copy.seal.id);
