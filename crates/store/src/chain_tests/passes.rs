@@ -163,6 +163,29 @@ async fn a_base_that_a_pass_fails_to_write_or_to_read_back_frees_nothing_and_fai
 }
 
 #[tokio::test]
+async fn a_pass_writes_the_same_base_however_many_later_versions_have_come() {
+    for last in [36, 37, 40] {
+        let rig = idle_with_chain(last).await;
+        assert_eq!(rig.pass_as(false, 29..=36).await.unwrap(), [0; 0]);
+        assert_eq!(rig.base_of(last).state(), state(33));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pass_waits_for_the_memory_that_other_models_proofs_have_and_needs_no_more_than_there_is() {
+    let rig = Rig::open_with_memory(1, u64::MAX, Rig::with_chain(36).await.dir, true);
+    rig.store.compactor.take_stock().unwrap();
+    let chain = rig.store.chains.index.lock().chain(state(36)).unwrap();
+    let others = rig.store.verifier.memory.take(&chain, false).await;
+    let mut pass = Box::pin(rig.pass_as(false, 29..=36));
+    rig.openings.store(0, Relaxed);
+    assert!(tokio::time::timeout(Duration::from_secs(60), &mut pass).await.is_err());
+    assert_eq!(rig.openings.load(Relaxed), 0);
+    drop(others);
+    assert_eq!((pass.await.unwrap(), rig.base_of(36).state()), (vec![], state(33)));
+}
+
+#[tokio::test]
 async fn a_pass_makes_no_base_above_a_wrong_delta() {
     let rig = idle_with_chain(30).await;
     // The second delta undoes the mistake of the first.

@@ -7,7 +7,6 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use reshard_wire::{
-    ExtentId, PublishId,
     chain::{Link, State},
     message::Pass,
 };
@@ -51,16 +50,11 @@ pub(super) fn is_full(chain: &Chain) -> bool {
 }
 
 /// The state that a pass which reads this chain back makes a base of, if any is due. It is the oldest that retention keeps
-/// once the head is saved, so that the old base goes as soon as that is logged.
-pub(super) fn due_in_pass(index: &Index, chain: &Chain, pass: Pass) -> Option<Arc<ExtentCopy>> {
-    let id = chain.head().seal.id;
-    let is_later_listed = |steps: &usize| {
-        let sequence = id.publish.sequence.wrapping_add(*steps as u64);
-        index.is_listed(ExtentId { publish: PublishId { sequence, ..id.publish }, ..id })
-    };
+/// once the head is saved, so that the old base goes as soon as that is logged. The leader names the same head to each holder,
+/// and nothing that came since counts, so they write the same file.
+pub(super) fn due_in_pass(chain: &Chain, pass: Pass) -> Option<Arc<ExtentCopy>> {
     let kept = (pass.retain.saturating_sub(1) as usize).clamp(1, RECENT_DELTAS);
-    let later = (1..=kept).take_while(is_later_listed).count();
-    let folded = &chain.deltas[..chain.deltas.len().checked_sub(kept - later)?];
+    let folded = &chain.deltas[..chain.deltas.len().checked_sub(kept)?];
     let is_due = |(after, link): (u32, &Link)| {
         is_mark(link) && (!pass.is_awaited || after >= period(link) / OVERDUE_AFTER_ONE_IN)
     };
@@ -147,7 +141,7 @@ impl Fold {
 #[cfg(test)]
 mod tests {
     use reshard_base::Hash;
-    use reshard_wire::Seal;
+    use reshard_wire::{ExtentId, Seal};
 
     use super::*;
 

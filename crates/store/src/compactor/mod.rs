@@ -113,10 +113,15 @@ impl Compactor {
         }
     }
 
+    /// Whether [`Self::base_due_in`] may give one.
+    pub fn may_fold_in(&self, pass: Pass, chain: &Chain) -> bool {
+        due_in_pass(chain, pass).is_some()
+    }
+
     /// The base that this pass is to write as it reads the chain back. The old one stays until the saving is logged, so
     /// a store with little room leaves the fold until then.
     pub fn base_due_in(&self, pass: Pass, chain: &Chain) -> Option<NewBase> {
-        let of = due_in_pass(&self.chains.index.lock(), chain, pass)?;
+        let of = due_in_pass(chain, pass)?;
         if !chain.head().is_on_disk() || !self.can_spare(file_bytes(of.seal.len as usize)) {
             return None;
         }

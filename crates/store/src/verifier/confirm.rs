@@ -6,7 +6,7 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use reshard_base::{Error, Hash, Result};
 use reshard_wire::{
     Durability, ExtentId, PublishId,
@@ -16,9 +16,9 @@ use reshard_wire::{
 use tokio::time::Instant;
 
 use super::{Check, Verifier};
-use crate::{chain::Chain, chains::Part, fault::Fault, file::Wanted};
+use crate::{chain::Chain, chains::Part, fault::Fault, file::Wanted, health::Verdict};
 
-/// How many chains are read back at a time. Each takes a thread, and memory for its deltas.
+/// How many chains are read back at a time for one model. Each takes a thread, and its part of the [`super::memory`].
 pub(super) const CHAINS_AT_ONCE: usize = 4;
 
 /// How a chain is proven.
@@ -118,7 +118,15 @@ impl Verifier {
         // A damaged base may give way to the longer chain that it had replaced.
         loop {
             let Some(chain) = self.chains.index.lock().chain(state) else { return Ok(()) };
-            let passes = move |part: &Self| part.passes(&chain, proof);
+            let taken =
+                self.memory.take(&chain, proof.pass.is_some_and(|it| self.compactor.may_fold_in(it, &chain)));
+            let gives_up = |disk: &Verdict| disk.hangs || disk.is_slow && !proof.is_patient;
+            let memory = self.chains.unless_disk(gives_up, taken.map(Ok)).await?;
+            // The thread keeps the memory, even if nobody waits for it any more.
+            let passes = move |part: &Self| {
+                let _memory = memory;
+                part.passes(&chain, proof)
+            };
             let has_passed = match proof.is_patient {
                 false => self.on_disk(passes).await?,
                 true => self.on_disk_unless(|disk| disk.hangs, passes).await?,

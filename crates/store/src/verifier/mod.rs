@@ -1,6 +1,7 @@
 //! Making sure of a whole chain before anything counts on it: each copy is checked, and synced if it must be.
 
 mod confirm;
+mod memory;
 mod pass;
 mod presence;
 mod scrub;
@@ -51,6 +52,7 @@ pub struct Verifier {
     trusts_disk: AtomicBool,
     /// The chains that are being read back for a version.
     proofs: Gates<State>,
+    pub(crate) memory: memory::ProofMemory,
     passes: pass::Passes,
     scrub_deadline: scrub::Deadline,
 }
@@ -64,7 +66,8 @@ impl Part for Verifier {
 impl Verifier {
     pub(crate) fn new(chains: Arc<Chains>, cache: Arc<Cache>, compactor: Arc<Compactor>) -> Arc<Self> {
         let (trusts_disk, proofs, passes, scrub_deadline) = Default::default();
-        Arc::new(Self { chains, cache, compactor, trusts_disk, proofs, passes, scrub_deadline })
+        let memory = memory::ProofMemory::new(cache.memory.limit());
+        Arc::new(Self { chains, cache, compactor, trusts_disk, proofs, memory, passes, scrub_deadline })
     }
 
     /// Gives a state's chain once all of it is checked and as durable as asked.
