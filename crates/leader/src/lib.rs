@@ -38,6 +38,7 @@ mod status;
 mod surplus;
 mod thinning;
 mod timeline;
+mod twins;
 mod verifying;
 mod watchers;
 
@@ -251,6 +252,7 @@ struct State {
     room: room::Room,
     repair: repair::Repair,
     surplus: surplus::Surplus,
+    twins: twins::Twins,
     timeline: timeline::Timeline,
     arrivals: arrivals::Arrivals,
     fleets: fleet::Fleets,
@@ -280,6 +282,7 @@ impl Leader {
             room: Default::default(),
             repair: Default::default(),
             surplus: Default::default(),
+            twins: Default::default(),
             timeline: Default::default(),
             arrivals: Default::default(),
             fleets: fleet::Fleets::new(term, now),
@@ -470,7 +473,9 @@ impl State {
         self.arrivals.note_heartbeat(step, &beat, scope);
         let (node, is_stopping) = (beat.peer.id, beat.store && beat.standing.is_stopping);
         let repeats = std::mem::take(&mut beat.repeats);
+        let bases = std::mem::take(&mut beat.standing.bases);
         let mut guidance = self.nodes.heartbeat(step, beat)?;
+        guidance.twins_bases = self.twins.exchange(step.catalog, node, bases);
         guidance.surplus = self.surplus.take_order(step, &self.nodes, &self.repair, node);
         guidance.census = self.censuses.question_for(node);
         self.repair.levelling.spare_returning(step, &self.nodes, node, &mut guidance);
@@ -728,6 +733,7 @@ impl State {
             self.quotas_past_their_share = step.catalog.quotas_past_their_share();
         }
         self.nodes.tick(step);
+        self.twins.tick(step.catalog);
         self.censuses.tick(step, &self.nodes);
         self.timeline.tick(step);
         self.arrivals.tick(step);

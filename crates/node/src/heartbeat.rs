@@ -150,6 +150,7 @@ async fn beat_once(node: &Node, sent: &mut Sent) -> Result<()> {
             is_on_trial: on_trial.is_some(),
             is_stopping: node.pulse.is_stopping(),
             silences: sent.silences.clone(),
+            bases: node.store.as_ref().map(|store| store.twins.take_notes()).unwrap_or_default(),
             ..standing
         }
         .into(),
@@ -201,6 +202,7 @@ async fn beat_once(node: &Node, sent: &mut Sent) -> Result<()> {
         guidance.lacking.into_iter().for_each(|lacking| store.note_lacking(lacking));
         store.note_far_bases(guidance.far_bases, guidance.lacks_far_bases);
         store.follow(guidance.free, guidance.surplus, guidance.open_groups);
+        store.twins.hear(guidance.twins_bases);
     }
     if let Some(census) = guidance.census.filter(|_| !node.pulse.is_stopping()) {
         let list = ClientList { census, node: node.peer.id, clients: node.clients.list() };

@@ -4,6 +4,7 @@ mod climbs;
 mod flips;
 mod passes;
 mod room;
+pub(super) mod twins;
 mod upkeep;
 
 use std::{

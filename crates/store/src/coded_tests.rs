@@ -232,3 +232,34 @@ async fn a_refusal_tells_how_short_the_file_was_and_a_copy_is_admitted_by_that_l
         Ok(())
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_plain_base_becomes_coded_once_its_twin_is_and_a_crash_on_the_way_loses_nothing() {
+    let (dirs, bytes) = ([(); 2].map(|()| tempfile::tempdir().unwrap()), weights(LEN, 1));
+    let (stores, seal) = (dirs.each_ref().map(|dir| open(dir, u64::MAX).start()), seal(0, &bytes));
+    for (store, last_plain_group) in stores.iter().zip([1, 0]) {
+        store.note_last_plain_group(last_plain_group);
+        put(store, &seal, &bytes).await.unwrap();
+    }
+    let files = |dir| Vec::from_iter(paths(dir).into_iter().map(|path| fs::read(path).unwrap()));
+    let [plain, coded] = dirs.each_ref().map(|dir| files(dir).remove(0));
+    assert!(plain != coded);
+    chain_tests::twins::relay([&stores[0], &stores[1]], 5).await;
+    stores[0].chains.files.keep_spares(|_, _| false);
+    assert!(dirs.iter().all(|dir| files(dir) == [coded.clone()]));
+
+    // The folder may list either file first.
+    for (written, names) in
+        [4096, coded.len() / 2, coded.len()].into_iter().flat_map(|it| [(it, ["a", "b"]), (it, ["b", "a"])])
+    {
+        let (dir, mut torn) = (tempfile::tempdir().unwrap(), coded.clone());
+        torn[written..].fill(0);
+        names
+            .iter()
+            .zip([&plain, &torn])
+            .for_each(|(name, file)| fs::write(dir.path().join(format!("{name}.extent")), file).unwrap());
+        let store = open(&dir, u64::MAX).start();
+        tokio::time::sleep(Duration::from_secs(20)).await;
+        assert!(read(&store, &seal) == bytes);
+    }
+}

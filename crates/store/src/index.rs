@@ -342,6 +342,10 @@ impl Index {
         self.confirmed.insert(publish);
     }
 
+    pub fn is_confirmed(&self, publish: PublishId) -> bool {
+        self.confirmed.contains(&publish)
+    }
+
     /// The listed extents of the publishes that a leader has asked this process about.
     pub fn confirmed(&self) -> impl DoubleEndedIterator<Item = ExtentId> {
         self.listed().filter(|id| self.confirmed.contains(&id.publish))

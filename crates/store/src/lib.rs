@@ -38,6 +38,7 @@ mod server;
 mod share;
 #[cfg(test)]
 mod tests;
+mod twins;
 mod verifier;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -59,6 +60,7 @@ use reshard_net::OpenDir;
 use reshard_session::{Environment, serve::Failure};
 use reshard_wire::{Discard, DiskTrouble, ExtentId, Generation, Inventory, NodeStats, PublishId, Standing};
 pub use server::Server;
+pub use twins::Twins;
 pub use verifier::Verifier;
 
 /// The pauses between a stopping store's tries to save what it has only in memory.
@@ -77,6 +79,8 @@ pub struct Store {
     compactor: Arc<Compactor>,
     /// Vouches for extents.
     pub verifier: Arc<Verifier>,
+    /// Keeps its bases equal to those of the other holders.
+    pub twins: Arc<Twins>,
     /// Uploads extents to archives.
     pub archiver: Arc<Archiver>,
     /// Copies extents from other stores.
@@ -112,6 +116,7 @@ impl Store {
         let cache = Cache::new(chains.clone(), memory, watches_the_machine);
         let compactor = Compactor::new(chains.clone(), cache.clone());
         let verifier = Verifier::new(chains.clone(), cache.clone(), compactor.clone());
+        let twins = Twins::new(chains.clone(), compactor.clone(), verifier.clone());
         let archiver = Archiver::new(chains.clone());
         let repairer = Repairer::new(
             chains.clone(),
@@ -123,7 +128,7 @@ impl Store {
         let ingest =
             Ingest::new(chains.clone(), cache.clone(), compactor.clone(), verifier.clone(), repairer.clone());
         let server = Server::new(chains.clone(), cache.clone());
-        Arc::new(Self { chains, cache, compactor, verifier, archiver, repairer, ingest, server })
+        Arc::new(Self { chains, cache, compactor, verifier, twins, archiver, repairer, ingest, server })
     }
 
     fn start(self: Arc<Self>) -> Arc<Self> {
@@ -136,6 +141,7 @@ impl Store {
         environment.spawn(self.verifier.clone().watch_files());
         environment.spawn(self.compactor.clone().keep_compacting());
         environment.spawn(self.compactor.clone().keep_room());
+        environment.spawn(self.twins.clone().keep_following());
         environment.spawn(self.repairer.clone().keep_replacing());
         self
     }

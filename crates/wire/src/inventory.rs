@@ -132,8 +132,22 @@ pub struct Standing {
     /// For the writer groups whose coded files it has lately refused, the least part of an extent's length that one took.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub shrinkage: BTreeMap<u64, Fraction>,
+    /// Some of its bases, for the other holders. Each is told again later, so any may be dropped.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub bases: Vec<BaseNote>,
     /// The last [`Guidance::silences`](crate::message::Guidance::silences) that it got, for a new leader to count on from.
     pub silences: BTreeMap<NodeId, Duration>,
+}
+
+/// Which whole file a store's chain starts from. Only files of one state and one form mend each other block by block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BaseNote {
+    /// An extent that rests on it, whose holders are to hear of it.
+    pub extent: ExtentId,
+    /// The publish that it is of.
+    pub base: PublishId,
+    /// Its form.
+    pub is_coded: bool,
 }
 
 /// A part of a length, in 1,024ths.

@@ -170,3 +170,16 @@ fn a_displaced_store_that_returns_to_its_own_address_loses_the_mark() {
     rig.pass(2, &[report(3, false), report(1, true)]);
     assert!(rig.catalog.displaced.is_empty());
 }
+
+#[test]
+fn what_a_holder_says_of_its_base_reaches_the_other_holder_once() {
+    let rig = &mut Rig::with_version();
+    let extent = ExtentId { publish: FIRST, index: 0 };
+    let note = reshard_wire::BaseNote { extent, base: FIRST, is_coded: true };
+    let mut beat = |store, bases| {
+        let standing = reshard_wire::Standing { bases, ..Default::default() };
+        guidance(rig, crate::rig::heartbeat_with(store, None, standing)).twins_bases
+    };
+    assert_eq!([beat(3, vec![note]), beat(2, vec![]), beat(1, vec![note])], [[]; 3], "store 3 is no holder");
+    assert_eq!([beat(3, vec![]), beat(2, vec![]), beat(2, vec![])], [vec![], vec![note], vec![]]);
+}

@@ -7,6 +7,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use reshard_wire::{
+    ExtentId,
     chain::{Link, State},
     message::Pass,
 };
@@ -27,6 +28,9 @@ const GOLDEN: u32 = 0x9e37_79b9;
 
 /// A fold is overdue once the chain has gone on for one part in this many of the way to its next mark.
 const OVERDUE_AFTER_ONE_IN: u32 = 4;
+
+/// So many deltas of deleted versions may stay on a new base, so that it is the mark's.
+const MARK_REACH: usize = RECENT_DELTAS / 2;
 
 /// How many deltas like this one lie between two marks.
 fn period(link: &Link) -> u32 {
@@ -74,13 +78,15 @@ pub(super) struct Fold {
     pub chain: Chain,
     /// The bytes of the copies that the new base makes needless.
     pub freed_bytes: u64,
+    /// The form of the new base, if a twin's has settled that.
+    pub is_coded: Option<bool>,
 }
 
 impl Fold {
     /// What lies between the chain's head and the last listed state before it goes.
     fn of(index: &Index, chain: Chain) -> Self {
         let below = chain.copies().rev().skip(1).take_while(|copy| !index.is_listed(copy.seal.id));
-        Self { freed_bytes: below.map(|copy| copy.bytes()).sum(), chain }
+        Self { freed_bytes: below.map(|copy| copy.bytes()).sum(), chain, is_coded: None }
     }
 
     /// The fold that makes a base of this state.
@@ -88,10 +94,34 @@ impl Fold {
         Some(Self::of(index, index.chain(state)?))
     }
 
+    /// The fold that gives this store the file which a twin has, unless it has that or no use for it.
+    pub fn to_match(index: &Index, base: ExtentId, is_coded: bool) -> Option<Self> {
+        let own = index.sound(base).next()?;
+        let file = own.file.get()?;
+        let is_in_line = own.link.is_none() && (file.form().is_some() || !is_coded);
+        if is_in_line || !index.is_needed(base) {
+            return None;
+        }
+        let mut fold = Self::at(index, own.state())?;
+        fold.freed_bytes += if own.link.is_none() { own.bytes() } else { 0 };
+        Some(Self { is_coded: Some(is_coded), ..fold })
+    }
+
+    /// Whether the store has its new base already.
+    pub fn is_done(&self, index: &Index) -> bool {
+        let has_its_form = |base: &ExtentCopy| {
+            self.is_coded != Some(true) || base.file.get().is_none_or(|it| it.form().is_some())
+        };
+        index
+            .chain(self.chain.head().state())
+            .is_none_or(|now| now.deltas.is_empty() && has_its_form(&now.base))
+    }
+
     /// The fold that keeps the chain of `head` short, if it has a mark or is at its limit.
     ///
     /// The new base is the oldest recent state that is still listed, so that one base serves all retained versions.
-    /// It is never the head, whose publish may not be committed.
+    /// It is never the head, whose publish may not be committed. The holders come to this at different moments, so a
+    /// store with room takes the mark itself if that is just below.
     pub fn for_length(index: &Index, head: State) -> Option<Self> {
         let mut chain = index.chain(head)?;
         let length = chain.deltas.len();
@@ -99,6 +129,11 @@ impl Fold {
         let mut recent = length.saturating_sub(RECENT_DELTAS)..length;
         let folded = recent.find(|place| is_listed[*place]).or(length.checked_sub(1))?;
         chain.deltas.truncate(folded);
+        let is_a_mark = |delta: &Arc<ExtentCopy>| delta.link.as_ref().is_some_and(is_mark);
+        let above_mark = chain.deltas.iter().rev().take(MARK_REACH + 1).position(is_a_mark);
+        if let Some(above) = above_mark.filter(|_| !index.is_tight() && length < MAX_CHAIN_LENGTH) {
+            chain.deltas.truncate(folded - above);
+        }
         let fold = Self::of(index, chain);
         // Above a pinned version the new base is one more, and a store that is tight needs the room for deltas.
         let is_affordable = !index.is_tight() || fold.gain_bytes() > 0;
@@ -141,7 +176,7 @@ impl Fold {
 #[cfg(test)]
 mod tests {
     use reshard_base::Hash;
-    use reshard_wire::{ExtentId, Seal};
+    use reshard_wire::Seal;
 
     use super::*;
 

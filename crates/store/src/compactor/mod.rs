@@ -82,6 +82,8 @@ pub(crate) struct Compactor {
     /// Folds for length and for room take turns in it.
     share: Share,
     room: Room,
+    /// The files that it has made, until the twins are told.
+    new_bases: Mutex<Vec<ExtentId>>,
 }
 
 impl Part for Compactor {
@@ -92,9 +94,9 @@ impl Part for Compactor {
 
 impl Compactor {
     pub fn new(chains: Arc<Chains>, cache: Arc<Cache>) -> Arc<Self> {
-        let (due, wake, put_off, turn, disk_turn, room) = Default::default();
+        let (due, wake, put_off, turn, disk_turn, room, new_bases) = Default::default();
         let share = Share::new(SHARE_ONE_IN, YIELDS_AT_MOST);
-        Arc::new(Self { chains, cache, due, wake, put_off, turn, disk_turn, share, room })
+        Arc::new(Self { chains, cache, due, wake, put_off, turn, disk_turn, share, room, new_bases })
     }
 
     /// Takes a new delta's chain. If a pass `will_read` it, that pass sees to its marks.
@@ -131,7 +133,7 @@ impl Compactor {
 
     /// Keeps a base that a pass has rebuilt. The chain is sound without it, so a failure only leaves the fold for later.
     pub fn keep_rebuilt(&self, NewBase { of, bytes }: NewBase) {
-        let written = self.write_and_read_back(&of.seal, &bytes[..of.seal.len as usize], |_| Ok(0));
+        let written = self.write_and_read_back(&of.seal, &bytes[..of.seal.len as usize], None, |_| Ok(0));
         if let Err(Fault::Failed(error)) = written.and_then(|base| self.keep_base(base)) {
             tracing::warn!(%error, "can't compact the chain of {}, and will try again", of.seal.id);
         }
@@ -211,6 +213,24 @@ impl Compactor {
         self.fold(|index| Fold::for_length(index, head)).await.map(drop)
     }
 
+    /// Makes the base that a twin has, in compaction's share of the time. One that frees less than it takes needs room to
+    /// spare.
+    pub(crate) async fn follow(self: &Arc<Self>, base: ExtentId, is_coded: bool) -> Result<(), Fault> {
+        let pick = move |index: &Index| Fold::to_match(index, base, is_coded);
+        let cost =
+            |fold: Fold| (fold.freed_bytes >= fold.chain.base.bytes(), fold.chain.head().seal.len as usize);
+        let Some((pays, len)) = pick(&self.chains.index.lock()).map(cost) else { return Ok(()) };
+        if pays || self.blocking(move |part| part.can_spare(file_bytes(len))).await {
+            self.chains.check_fit()?;
+            self.share.run(&self.chains.traffic, self.fold(pick)).await?;
+        }
+        Ok(())
+    }
+
+    pub fn take_new_bases(&self) -> Vec<ExtentId> {
+        std::mem::take(&mut self.new_bases.lock())
+    }
+
     /// Carries out the fold that `pick` finds once its turn has come, and tells whether there was one.
     async fn fold(self: &Arc<Self>, pick: impl FnOnce(&Index) -> Option<Fold>) -> Result<bool, Fault> {
         let _turn = self.turn.lock().await;
@@ -242,17 +262,17 @@ impl Compactor {
     }
 
     /// The caller has the disk's turn.
-    fn fold_on_disk(&self, Fold { chain, freed_bytes }: Fold) -> Result<(), Fault> {
-        let now = self.chains.index.lock().chain(chain.head().state());
-        if now.is_none_or(|now| now.deltas.is_empty()) {
+    fn fold_on_disk(&self, fold: Fold) -> Result<(), Fault> {
+        if fold.is_done(&self.chains.index.lock()) {
             return Ok(());
         }
-        let base = self.write_base(&chain, freed_bytes)?;
-        // A base that may overdraw must not be paid for with a file that another write takes over as a spare.
-        if self.chains.files.overdraft_bytes() > 0 {
-            chain.base.file.get().inspect(|file| file.never_reuse());
+        let base = self.write_base(&fold)?;
+        // A base that may overdraw must not be paid for with a file that another write takes over as a spare. And a
+        // spare of the same state would be found again by a restart.
+        if self.chains.files.overdraft_bytes() > 0 || fold.chain.deltas.is_empty() {
+            fold.chain.base.file.get().inspect(|file| file.never_reuse());
         }
-        drop(chain);
+        drop(fold);
         self.keep_base(base)
     }
 
@@ -275,22 +295,28 @@ impl Compactor {
     }
 
     fn keep_base(&self, base: Arc<ExtentCopy>) -> Result<(), Fault> {
-        let mut index = self.chains.index.lock();
+        let (id, mut index) = (base.seal.id, self.chains.index.lock());
         // A stopping store has listed the copies to save, and this one wouldn't be among them.
         if base.is_on_disk() || self.chains.check_running().is_ok() {
             index.insert(base)?;
+            self.new_bases.lock().push(id);
         }
         index.collect();
         Ok(())
     }
 
     /// Rebuilds a chain's head as a whole file. Only its bytes tell how long that is, and so what credit it gets.
-    fn write_base(&self, chain: &Chain, freed_bytes: u64) -> Result<Arc<ExtentCopy>, Fault> {
+    fn write_base(
+        &self,
+        &Fold { ref chain, freed_bytes, is_coded }: &Fold,
+    ) -> Result<Arc<ExtentCopy>, Fault> {
         let seal = &chain.head().seal;
         let mut buffer = self.cache.reading.extent_buffer(seal)?;
         let bytes = &mut buffer[..seal.len as usize];
         chain.read(&self.chains.index, Wanted::Once, |rebuilder| rebuilder.fill(0, bytes))?;
-        self.write_and_read_back(seal, bytes, |base_bytes| self.credit_for_base(base_bytes, freed_bytes))
+        self.write_and_read_back(seal, bytes, is_coded, |base_bytes| {
+            self.credit_for_base(base_bytes, freed_bytes)
+        })
     }
 
     /// The old files go on a new base's word, so it counts only once the disk has given it back.
@@ -298,10 +324,11 @@ impl Compactor {
         &self,
         seal: &Seal,
         bytes: &[u8],
+        is_coded: Option<bool>,
         credit: impl FnOnce(u64) -> Result<u64>,
     ) -> Result<Arc<ExtentCopy>, Fault> {
-        self.chains.files.check_form_is_known(bytes)?;
-        let file = self.chains.files.write_whole(seal, bytes, (None, None), credit)?;
+        is_coded.map_or_else(|| self.chains.files.check_form_is_known(bytes), |_| Ok(()))?;
+        let file = self.chains.files.write_whole(seal, bytes, (is_coded, None), credit)?;
         if let Err(fault) = file.verify(seal) {
             file.never_reuse();
             file.free();

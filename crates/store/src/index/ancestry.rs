@@ -134,6 +134,29 @@ impl Index {
         found
     }
 
+    /// Each of these bases that is sound, with the listed extents whose chains start from it, oldest first.
+    pub fn resting_on(&self, bases: &BTreeSet<ExtentId>) -> Vec<(&ExtentCopy, Vec<ExtentId>)> {
+        if bases.is_empty() {
+            return Vec::new();
+        }
+        let scope = Scope::Only(bases.iter().map(|id| id.index).collect());
+        let (mut base_of, mut found) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+        for copy in self.sound_in(&scope) {
+            let base = copy.parent().map_or(Some(copy.seal.id), |parent| base_of.get(&parent.id).copied());
+            base.map(|base| base_of.entry(copy.seal.id).or_insert(base));
+        }
+        for (id, base) in base_of.into_iter().filter(|(id, base)| self.is_listed(*id) && bases.contains(base))
+        {
+            found.entry(base).or_default().push(id);
+        }
+        found.into_iter().map(|(base, extents)| (&*self.wholes[&base], extents)).collect()
+    }
+
+    /// Whether a listed extent, or work in progress, rests on this one.
+    pub fn is_needed(&self, id: ExtentId) -> bool {
+        self.needed(&Scope::Only([id.index].into())).contains(&id)
+    }
+
     /// The whole copies of an extent in its group's [origin](PublishId::origin).
     pub fn origins_of(&self, id: ExtentId) -> impl Iterator<Item = &Arc<ExtentCopy>> {
         let [first, end] = [i64::MIN, 0].map(|it| ExtentId::from((id.publish.group, it.cast_unsigned(), 0)));

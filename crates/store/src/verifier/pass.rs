@@ -67,6 +67,11 @@ impl Passes {
 }
 
 impl Verifier {
+    /// Whether this writer group's versions are being read back.
+    pub(crate) fn is_in_a_pass(&self, group: u64) -> bool {
+        self.passes.0.lock().get(&group).is_some_and(|pass| pass.strong_count() > 0)
+    }
+
     /// Reads back what these extents rest on, and gives those of which this store has no sound copy.
     pub async fn read_back_all(self: &Arc<Self>, parts: &[UnsavedPart], pass: Pass) -> Result<Vec<ExtentId>> {
         self.chains.check_fit()?;

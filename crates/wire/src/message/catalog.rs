@@ -534,6 +534,9 @@ pub struct Guidance {
     /// For a store: the last writer group whose extents a release without coded files may have written.
     #[serde(default, skip_serializing_if = "is_default")]
     pub last_plain_group: u64,
+    /// For a store: what the other holders of its extents have said of their bases.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub twins_bases: Vec<crate::BaseNote>,
     /// For a store: the publishes of its models that readers at far sites have, or are loading.
     #[serde(default, skip_serializing_if = "is_default")]
     pub far_bases: BTreeSet<PublishId>,
