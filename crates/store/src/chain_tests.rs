@@ -415,6 +415,23 @@ async fn a_chain_at_the_hard_limit_is_folded_before_it_takes_a_delta() {
     assert_eq!(footing.deltas.len(), chain::RECENT_DELTAS);
 }
 
+#[tokio::test]
+async fn a_delta_that_comes_without_a_footing_as_a_stand_ins_does_is_held_to_the_limit_too() {
+    let last = chain::MAX_CHAIN_LENGTH as u64;
+    let rig = Rig::open(tempfile::tempdir().unwrap(), true);
+    rig.add_chain(last, Durability::Disk).await;
+    let delta = changes::encode(&Lanes::uniform(1, LEN), &bytes(last), &bytes(last + 1)).unwrap();
+    let (len, sum) = (delta.len() as u32, checksum(&delta));
+    let link = Link { seal: seal(last + 1), parent: state(last), count: 0, len, sum };
+    let mut arrival = rig.store.cache.buffer_for_delta(&link).await.unwrap();
+    arrival.buffer[DeltaFrame::of(&link).delta()].copy_from_slice(&delta);
+    rig.store.ingest.save_delta(link, arrival, Durability::Disk).await.unwrap();
+    assert_eq!(
+        (rig.base_of(last + 1).state(), rig.read(last + 1).await),
+        (state(last), Some(bytes(last + 1)))
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_scrub_shortens_the_counts_in_an_earlier_releases_deltas() {
     let last = u64::from(header::COUNT_MODULUS) + 1;

@@ -208,6 +208,19 @@ impl Compactor {
         self.compact(head).await.or_else(|fault| if length < MAX_CHAIN_LENGTH { Ok(()) } else { Err(fault) })
     }
 
+    /// Keeps a chain within its limit when so many deltas come to rest on `head` at once.
+    pub(crate) async fn make_way(self: &Arc<Self>, head: State, coming: usize) -> Result<(), Fault> {
+        let pick = move |index: &Index| {
+            let is_too_long = |fold: &Fold| fold.chain.deltas.len() > MAX_CHAIN_LENGTH.saturating_sub(coming);
+            Fold::at(index, head).filter(is_too_long)
+        };
+        // Most deltas mustn't wait for another chain's fold.
+        if pick(&self.chains.index.lock()).is_some() {
+            self.fold(pick).await?;
+        }
+        Ok(())
+    }
+
     /// Folds the chain that ends in `head`, if it is due.
     pub(crate) async fn compact(self: &Arc<Self>, head: State) -> Result<(), Fault> {
         self.fold(|index| Fold::for_length(index, head)).await.map(drop)

@@ -120,6 +120,8 @@ impl Ingest {
         arrival: Arrival,
         durability: Durability,
     ) -> Result<()> {
+        // A stand-in may have the chain, from when it was a holder.
+        self.compactor.make_way(link.parent, 1).await?;
         let (len, copy) = (link.len, ExtentCopy::of_delta(link, arrival.buffer));
         self.keep_listed(copy, arrival.counted, durability).await?;
         self.stored_bytes.fetch_add(len.into(), Relaxed);

@@ -329,7 +329,7 @@ impl Repairer {
         sources: &mut Sources<'_>,
     ) -> Result<Chain, Fault> {
         let (mut has_parent, mut failure) = (ladder.ground.is_some(), None);
-        for rung in ladder.rungs.iter().rev() {
+        for (place, rung) in ladder.rungs.iter().enumerate().rev() {
             // A put may be waiting for the few deltas that a chain lacks. And a failed step is mostly one of many, since a
             // source has dropped the chain meanwhile. They copy nothing, and hold up the repair of later versions.
             if ladder.ground.is_none() && failure.is_none() {
@@ -338,6 +338,10 @@ impl Repairer {
             // A damaged delta is replaced wherever it lies, but a new one is held to the limit as a writer's is.
             if let Some(link) = rung.link().filter(|_| has_parent && rung.own.delta == Condition::Missing) {
                 self.compactor.fold_if_full(link.parent).await?;
+                // Those that this store took as a stand-in join the chain together with it.
+                let above =
+                    ladder.rungs[..place].iter().rev().take_while(|it| it.own.delta == Condition::Sound);
+                self.compactor.make_way(link.parent, 1 + above.count()).await?;
             }
             if has_parent && self.copy_delta(goal, rung, sources).await? {
                 continue;
