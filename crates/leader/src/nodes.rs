@@ -516,12 +516,16 @@ impl Nodes {
 
     /// The stores for writers. A new leader gives them time to report before it calls them dead.
     pub fn stores(&self, step: &Step) -> Stores {
+        // A store may still be reporting to the last leader, which has yet to learn that it is deposed.
+        let may_report = |id: NodeId| {
+            !self.heard.contains_key(&id) && self.earlier_silence(id).is_zero() && self.is_awaited(step, id)
+        };
         let open = step.catalog.stores.iter().filter(|(_, store)| !store.draining);
         let entries = open.map(|(id, store)| StoreEntry {
             peer: Peer { id: *id, address: store.address.clone() },
             host: store.host.clone(),
             place: store.place.clone(),
-            alive: self.silence(step, *id) <= NODE_DEAD_AFTER,
+            alive: self.silence(step, *id) <= NODE_DEAD_AFTER || may_report(*id),
             process: self.heard.get(id).map_or(0, |node| node.standing.process),
         });
         Stores(entries.collect())

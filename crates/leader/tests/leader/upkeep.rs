@@ -183,3 +183,26 @@ fn what_a_holder_says_of_its_base_reaches_the_other_holder_once() {
     assert_eq!([beat(3, vec![note]), beat(2, vec![]), beat(1, vec![note])], [[]; 3], "store 3 is no holder");
     assert_eq!([beat(3, vec![]), beat(2, vec![]), beat(2, vec![])], [vec![], vec![note], vec![]]);
 }
+
+#[test]
+fn a_new_leader_gives_the_stores_time_to_find_it_before_writers_leave_them() {
+    let rig = &mut Rig::with_version();
+    rig.change_leader();
+    let mut alive_after = |seconds| {
+        rig.pass(seconds, &[report(1, true)]);
+        let attend = CatalogRequest::Attend {
+            group: 1,
+            rank: 0,
+            stores: Default::default(),
+            own_store: None,
+            site: None,
+        };
+        let call = rig.send(attend);
+        rig.tick(1);
+        let Some(Ok(CatalogResponse::Attended { stores: Some(stores), .. })) = rig.reply(call) else {
+            panic!()
+        };
+        stores.0.iter().filter(|store| store.alive).count()
+    };
+    assert_eq!([alive_after(5), alive_after(5)], [3, 1]);
+}
