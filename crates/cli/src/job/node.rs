@@ -123,7 +123,10 @@ fn command(args: &NodeArgs, admin: &Url, folder: &Path, program: &[OsString]) ->
     command.arg("--until-input-ends").stdin(Stdio::piped());
     command.env("RESHARD_URL", url.reveal()).env_remove("RESHARD_URL_FILE").env_remove(SECRET_VARIABLE);
     let defaults = [("RESHARD_LISTEN", format!("{everywhere}:{port}")), ("RESHARD_HOST_ID", address.clone())];
-    command.envs(defaults.into_iter().filter(|(name, _)| env::var_os(name).is_none()));
+    // Pods may share a machine. As its rack, that gets both copies of an extent only if the job has no other machine.
+    let machine = reshard_net::knows_its_machine()?.then(reshard_net::default_host_id).transpose()?;
+    let defaults = defaults.into_iter().chain(machine.map(|id| ("RESHARD_RACK", id)));
+    command.envs(defaults.filter(|(name, _)| env::var_os(name).is_none()));
     Ok(command)
 }
 
