@@ -62,6 +62,8 @@ pub(super) struct ExtentCopy {
     pub proven: Mutex<Instant>,
     /// Whether this process has read the delta's chain back since its publish closed, and seen it give the bytes of its seal.
     pub was_rebuilt: AtomicBool,
+    /// Whether this process has vouched for it in a commit, which a pass follows.
+    pub was_committed: AtomicBool,
     pub quarantined: AtomicBool,
     freed: AtomicBool,
     pub scrub: Mutex<Schedule>,
@@ -103,6 +105,7 @@ impl ExtentCopy {
             proven: Instant::now().into(),
             was_read_back: false.into(),
             was_rebuilt: false.into(),
+            was_committed: false.into(),
             quarantined: false.into(),
             freed: false.into(),
             scrub: Mutex::new(Schedule::new(is_fresh)),

@@ -231,3 +231,14 @@ async fn the_scrub_leaves_a_chain_to_the_pass_that_is_to_come_but_not_for_ever()
         assert!(base.quarantined.load(Relaxed));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_scrub_awaits_no_pass_for_a_version_that_only_repair_has_asked_about() {
+    let rig = Rig::with_chain(2).await;
+    rig.store.repairer.repair(&session(), &repair_of(2)).await.unwrap();
+    let base = rig.base_of(2);
+    sleep(Duration::from_secs(40)).await;
+    rig.harm_base();
+    sleep(Duration::from_secs(100)).await;
+    assert!(base.quarantined.load(Relaxed));
+}

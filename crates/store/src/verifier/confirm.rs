@@ -62,6 +62,7 @@ impl Verifier {
             Occasion::Commit | Occasion::SoleHolder | Occasion::StandIn => {
                 // The readers come next, and the pass that follows the commit gives way to them.
                 self.chains.traffic.note();
+                chains.iter().for_each(|chain| chain.head().was_committed.store(true, Relaxed));
                 return Ok(!self.vouch_for_all(&states, durability)?.iter().any(|it| self.awaits_proof(it)));
             }
             Occasion::Publish { closed_for } => (now.checked_sub(closed_for).unwrap_or(now), true),

@@ -131,7 +131,10 @@ impl Verifier {
             return found;
         }
         for id in index.confirmed().rev() {
-            let head = index.sound(id).next().filter(|it| !it.was_rebuilt.load(Relaxed));
+            let head = index
+                .sound(id)
+                .next()
+                .filter(|it| it.was_committed.load(Relaxed) && !it.was_rebuilt.load(Relaxed));
             let chain = head.filter(|_| !found.contains(&(id, true))).and_then(|it| index.chain(it.state()));
             if let Some(chain) = chain.filter(|chain| self.awaits_proof(chain)) {
                 found.extend(chain.copies().map(|copy| (copy.seal.id, copy.link.is_some())));
