@@ -596,6 +596,19 @@ async fn a_damaged_file_goes_only_once_its_replacement_is_read_back_whoever_writ
 }
 
 #[tokio::test]
+async fn a_spoiled_replacement_hides_no_earlier_file_from_repair() {
+    let rig = Rig::open(tempfile::tempdir().unwrap(), true);
+    for lies in [false, true] {
+        rig.lies.store(lies, Relaxed);
+        rig.add_chain(0, Durability::Disk).await;
+        let base = rig.base_of(0);
+        rig.store.chains.index.lock().quarantine(&base, "the test says so");
+    }
+    let has_scraps = |skip| rig.store.chains.find_chunk_scraps(&seal(0), 0, skip).is_ok();
+    assert_eq!([0, 1, 2].map(has_scraps), [true, true, false]);
+}
+
+#[tokio::test]
 async fn a_store_whose_memory_is_full_folds_onto_its_disk() {
     let roomy = Rig::open(tempfile::tempdir().unwrap(), true);
     roomy.add_chain(30, Durability::Memory).await;

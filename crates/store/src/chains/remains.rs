@@ -41,21 +41,20 @@ impl Chains {
 
     pub(crate) fn find_chunk_scraps(&self, seal: &Seal, chunk: usize, skip: u32) -> Result<Scraps, Fault> {
         let _probe = self.probe_after_errors();
-        let whole = self.index.lock().candidates(State::of(seal)).find(|copy| copy.link.is_none()).cloned();
-        match (whole, skip) {
-            (Some(whole), 0) => {
-                whole.with_file(&self.index, |file| file.read_chunk_scraps(seal, file.form(), chunk))
-            }
-            (Some(_), _) => Err(self.absent(seal.id)),
-            (None, _) => {
-                let mut views = Vec::new();
-                for nameless in self.likely_nameless(seal, seal.len as usize)? {
-                    views.extend(nameless.forms_for(seal)?.map(|form| (nameless.clone(), form)));
-                }
-                let (nameless, form) = views.get(skip as usize).ok_or_else(|| self.absent(seal.id))?;
-                nameless.file.read_chunk_scraps(seal, *form, chunk)
-            }
+        // A replacement that the disk has spoiled lies beside the file that it was to replace.
+        let is_a_whole_file = |copy: &&Arc<ExtentCopy>| copy.link.is_none() && copy.is_on_disk();
+        let wholes =
+            Vec::from_iter(self.index.lock().candidates(State::of(seal)).filter(is_a_whole_file).cloned());
+        if !wholes.is_empty() {
+            let whole = wholes.get(skip as usize).ok_or_else(|| self.absent(seal.id))?;
+            return whole.with_file(&self.index, |file| file.read_chunk_scraps(seal, file.form(), chunk));
         }
+        let mut views = Vec::new();
+        for nameless in self.likely_nameless(seal, seal.len as usize)? {
+            views.extend(nameless.forms_for(seal)?.map(|form| (nameless.clone(), form)));
+        }
+        let (nameless, form) = views.get(skip as usize).ok_or_else(|| self.absent(seal.id))?;
+        nameless.file.read_chunk_scraps(seal, *form, chunk)
     }
 
     pub(crate) fn find_scraps(&self, link: &Link, skip: u32) -> Result<Scraps, Fault> {

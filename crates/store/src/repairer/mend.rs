@@ -36,6 +36,8 @@ use crate::{
 const REPLACE_EVERY: Duration = Duration::from_secs(5);
 /// The most files of one store that are tried for one chunk or delta.
 const MAX_SCRAP_FILES: u32 = 4096;
+/// So many of them are tried with every other. That covers a damaged file and its spoiled replacements.
+const SCRAP_FILES_KEPT: u32 = 3;
 
 /// What speaks for keeping a copy where room is short.
 #[derive(Clone, Copy, Default)]
@@ -194,7 +196,7 @@ impl Repairer {
     /// Has `join` try pairs of the scraps, of `len` bytes, that other stores give for `request`, and `find_own` here.
     ///
     /// A store can't tell which of its nameless files is the right one, so each is tried in turn. Only every store's first
-    /// answer is kept for that: where both files are nameless, nothing would have told the checksum.
+    /// answers are kept for that: where both files are nameless, nothing would have told the checksum.
     async fn join_files(
         self: &Arc<Self>,
         len: usize,
@@ -220,8 +222,8 @@ impl Repairer {
                 break;
             }
             let (scraps, known) = (Arc::<[Scraps]>::from(scraps), firsts.clone());
-            if skip == 0 {
-                firsts = scraps.clone();
+            if skip < SCRAP_FILES_KEPT {
+                firsts = known.iter().chain(scraps.iter()).cloned().collect();
             }
             let join = move |_: &Self| pairs(&known, &scraps).find_map(join);
             if let Some(found) = self.blocking(join).await {
