@@ -407,3 +407,24 @@ def test_the_next_job_removes_a_killed_ones_empty_folders():
             os.killpg(node.pid, number)
             node.wait()
     assert not list(Path().glob("reshard-job-*")), "folders stay"
+
+
+@needs()
+@isolated
+def test_a_jobs_nodes_on_one_machine_are_one_rack_and_still_save():
+    os.environ.update(RESHARD_JOB_HOSTS="127.0.0.1:7400,127.0.0.1:7401", RESHARD_JOB_DIR=os.getcwd())
+    os.environ["RESHARD_JOB_SECRET"] = secrets.token_hex()
+    nodes = job_nodes(range(2))
+    os.environ["RESHARD_URL"] = run("reshard", "job", "url").strip()
+    with (
+        reshard.connect() as store,
+        store.writer(MODEL, [reshard.Shard("w", client.weights_at(1))]) as writer,
+    ):
+        writer.publish().wait()
+    racks = {it["place"]["rack"] for it in json.loads(run("reshard", "status", "--json"))["nodes"]}
+    # An older kernel doesn't say which machine it runs.
+    is_known = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) >= (6, 1)
+    assert len(racks) == 1 and (None not in racks) == is_known, racks
+    for node in nodes:
+        os.killpg(node.pid, signal.SIGTERM)
+        node.wait()
