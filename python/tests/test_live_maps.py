@@ -451,6 +451,16 @@ def test_what_the_engine_or_its_user_has_set_is_no_cache():
     assert places(engine) == before and len(engine.rows) == 2
 
 
+def test_a_walk_runs_none_of_the_models_code():
+    class Lazy(dict):
+        items = values = pytest.fail
+
+    engine = Engine(fused, a=(32, 32), b=(32, 32))
+    engine.others = [Lazy(a=1), weakref.proxy(Engine(fused))]
+    engine.holds = lambda _: True
+    assert engine.learn(True).why_void() is None
+
+
 def test_nothing_keeps_a_kv_cache_alive():
     (engine := Engine(fused, a=(32, 32), b=(32, 32))).kv_cache = torch.ones(4)
     made, old = engine.learn(True), weakref.ref(engine.kv_cache)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import math
 from collections.abc import Iterator
 from typing import Any
 
@@ -11,17 +12,21 @@ import torch
 import reshard
 from reshard._engines.live.reachable import reachable
 
+#: On CPUs SGLang repacks each matrix into new memory. To keep the old ones would double the weights.
+CPU_BYTES = 1 << 20
+
 
 @contextlib.contextmanager
 def kept(runner: Any) -> Iterator[None]:
     """Each tensor that the block replaces gets the memory of its old self."""
-    before = {path: it.data for path, it in _tensors(runner.model).items()}
+    has_graphs = getattr(runner, "decode_cuda_graph_captured", False)
+    most = CPU_BYTES if runner.device == "cpu" and not has_graphs else math.inf
+    before = {path: it.data for path, it in _tensors(runner.model).items() if it.nbytes <= most}
     yield
     after = _tensors(runner.model)
     with torch._C.DisableTorchFunction():
         in_use = {it.untyped_storage() for it in after.values()}
         freed = {path: it for path, it in before.items() if it.untyped_storage() not in in_use}
-    has_graphs = getattr(runner, "decode_cuda_graph_captured", False)
     for path, old in freed.items():
         if (new := after.get(path)) is not None and _form(new) == _form(old):
             with torch.inference_mode(old.is_inference()), torch.no_grad():

@@ -16,6 +16,7 @@ from reshard._engines.buffers import WEIGHT
 DUMMY_START = "sglang.srt.model_loader.weight_utils.initialize_dummy_weights"
 #: A tensor with several axes is saved up to this size, unless it is a layer's weight.
 MAX_BYTES = 1 << 20
+MAX_TABLE_BYTES = 1 << 24
 
 _SAVED: weakref.WeakKeyDictionary[torch.nn.Module, dict[str, torch.Tensor]] = weakref.WeakKeyDictionary()
 
@@ -23,14 +24,21 @@ _SAVED: weakref.WeakKeyDictionary[torch.nn.Module, dict[str, torch.Tensor]] = we
 def save(model: torch.nn.Module, *_: Any, **__: Any) -> None:
     """For before the model's tensors are lost, unless they are already."""
     if model not in _SAVED:
-        small = {
+        small: dict[str, torch.Tensor] = {
             name: it
             for name, it in (*model.named_parameters(), *model.named_buffers())
             if it.ndim < 2 or (it.nbytes <= MAX_BYTES and not WEIGHT.search(name) and "weight_" not in name)
         }
+        small |= tables_of(model)
         _SAVED[model] = {
             name: it.detach().to("cpu", copy=True) for name, it in small.items() if not it.is_meta
         }
+
+
+def tables_of(model: torch.nn.Module) -> dict[str, torch.Tensor]:
+    """Such as those of positions, which SGLang's model may have, and a checkpoint lack."""
+    plain = ((path, it) for path, it in model.named_modules() if type(it) is torch.nn.Embedding)
+    return {f"{path}.weight": it.weight for path, it in plain if it.weight.nbytes <= MAX_TABLE_BYTES}
 
 
 def is_saved(model: torch.nn.Module, name: str) -> bool:

@@ -145,7 +145,7 @@ class Served:
         if tensor is None or (name.endswith(CACHE_SCALES) and bool((tensor == 1).all())):
             return False
         if tensor.ndim > 1 and name.endswith("weight"):
-            return True
+            return name not in _constants.tables_of(self.runner.model) or name in lacking()
         if not tensor.is_floating_point() or (self.known and not self.is_random):
             return False
         if self.is_random and not _constants.is_saved(self.runner.model, name):
@@ -162,6 +162,7 @@ class Served:
             return set(parameters)
         # Those are needed anyway, and a quantised version has other names for them.
         matrices = {name for name, it in forms.items() if len(it.shape) > 1 and name.endswith("weight")}
+        matrices = {it for it in matrices if "embed" not in it}
         missing = {name: it for name, it in forms.items() if name not in found.reads and name not in matrices}
         try:
             filled = self.rehearse_tensors(missing, "its config's tensors").filled if missing else {}

@@ -19,7 +19,7 @@ def host(cluster):
         ("dense", ["dummy"]),
         ("mixture", ["checkpoint"]),
         ("PaddleOCR-VL", ["checkpoint"]),
-        ("pooling", ["checkpoint"]),
+        ("pooling", ["dummy"]),
         ("reward", ["checkpoint"]),
     ],
 )
@@ -27,3 +27,8 @@ def test_each_answer_equals_a_cold_starts(host, model, case, starts):
     assert host.submit(answers.outcomes, "Sglang", case, model, starts).result() == dict.fromkeys(
         starts, "exact"
     )
+
+
+def test_a_table_that_only_sglangs_model_has_needs_no_tensor(host, model):
+    found = host.submit(answers.outcomes, "Sglang", "glm_ocr", model, ["checkpoint"]).result()
+    assert found == {"checkpoint": "exact"}

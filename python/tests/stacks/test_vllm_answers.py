@@ -16,7 +16,7 @@ def host(cluster):
 @pytest.mark.parametrize(
     ("case", "starts"),
     [
-        ("dense", ["dummy"]),
+        ("constants", ["dummy"]),
         ("mixture", ["checkpoint"]),
         ("LLaVA", ["checkpoint"]),
         ("pooling", ["checkpoint"]),

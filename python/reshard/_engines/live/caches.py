@@ -22,6 +22,8 @@ from .reachable import kv_storages
 _NOT_ON_DEMAND = vars(torch.nn.Module()).keys() - {"_buffers", "_non_persistent_buffers_set"}
 #: What the connector sets on a model between loads.
 _OF_PLANS = {"load_weights", "_register_bias", "_reshard_unforeseeable"}
+#: On CPUs vLLM packs a tied head on demand, into a handle that is no tensor. Its reload drops that too.
+_PACKED = "cpu_linear"
 _MEMOISED: Any = type(functools.cache(len))
 
 
@@ -45,14 +47,15 @@ class Caches:
         That goes for all of their attributes, since a count or a flag may say what the cache has.
         """
         changes = list(self._snapshot.changes())
+        owners = [it.holder.owners for it in changes if _PACKED in it.keys]
         if gains := [(it.holder.owners, made) for it in changes if (made := self._storages_in(it))]:
             with torch._C.DisableTorchFunction():
                 own = (it for it in self._model.parameters() if it.layout is torch.strided)
                 known = kv_storages(self._model) | {it.untyped_storage() for it in own}
-            reset = {it[: end + 1] for it, made in gains if made - known for end in range(len(it))}
-            for change in changes:
-                if change.holder.owners in reset:
-                    put_back(change._replace(keys=[it for it in change.keys if it not in _OF_PLANS]))
+            owners += [it for it, made in gains if made - known]
+        reset = {it[: end + 1] for it in owners for end in range(len(it))}
+        for change in (it for it in changes if it.holder.owners in reset):
+            put_back(change._replace(keys=[it for it in change.keys if it not in _OF_PLANS]))
         for function, misses in self._misses.items():
             if function.cache_info().misses != misses:
                 function.cache_clear()
@@ -74,7 +77,7 @@ class Caches:
         holders = list(filter(self._is_its_own, self._walk.holders))
         self._snapshot = Snapshot(holders)
         of_plugins = (items_of(it.table) for it in holders if it.path.startswith("<"))
-        memoised = (it for each in of_plugins for _, it in each if isinstance(it, _MEMOISED))
+        memoised = (it for each in of_plugins for _, it in each if type(it) is _MEMOISED)
         self._misses = {it: it.cache_info().misses for it in memoised if not is_known(it.__module__)}
 
     def _is_its_own(self, it: Holder) -> bool:
@@ -88,6 +91,6 @@ class Caches:
                 it.untyped_storage()
                 for key in change.keys
                 for it in self._walk.within(now.get(key))
-                if isinstance(it, torch.Tensor) and it.layout is torch.strided
+                if issubclass(type(it), torch.Tensor) and it.layout is torch.strided
                 if it.is_floating_point() or it.is_complex()
             }

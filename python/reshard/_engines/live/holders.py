@@ -10,6 +10,7 @@ import logging
 import operator
 import sys
 import types
+import weakref
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
@@ -27,7 +28,14 @@ PASSED_OVER |= {"__builtins__", "__loader__", "__spec__", "__warningregistry__",
 
 ABSENT = object()
 PLAIN = (str, int, float, types.NoneType)
-_OPAQUE = (torch.Tensor, type, types.ModuleType, logging.Logger, *PLAIN)
+_OPAQUE: tuple[type, ...] = (
+    torch.Tensor,
+    type,
+    types.ModuleType,
+    logging.Logger,
+    *weakref.ProxyTypes,
+    *PLAIN,
+)
 _CONTAINERS = (dict, list, tuple, set, collections.deque)
 
 
@@ -81,7 +89,8 @@ class Walk:
         self.holders.append(holder)
         path, table, owners = holder
         for key, it in items_of(table) if table and depth > 1 and not isinstance(table, set) else ():
-            if isinstance(it, _OPAQUE) or key in PASSED_OVER:
+            # `isinstance` would ask a proxy, whose object may be gone.
+            if issubclass(type(it), _OPAQUE) or key in PASSED_OVER:
                 continue
             if seen := self._seen.get(id(it)):
                 if seen[1] != owners[0]:
@@ -101,7 +110,9 @@ class Snapshot:
 
     def __init__(self, holders: Iterable[Holder]) -> None:
         self._holders = [it for it in holders if not isinstance(it.table, tuple)]
-        self._views = [it.table.values() if isinstance(it.table, dict) else it.table for it in self._holders]
+        self._views = [
+            dict.values(it.table) if isinstance(it.table, dict) else it.table for it in self._holders
+        ]
         self._lengths = list(map(len, self._views))
         # It must not keep a KV cache alive.
         self._before = {
@@ -144,7 +155,10 @@ def put_back(change: Change) -> None:
 def items_of(table: Any) -> list[tuple[Any, Any]]:
     if isinstance(table, set):
         return [(it, it) for it in table]
-    return list(table.items() if isinstance(table, dict | _Cells) else enumerate(table))
+    # A subclass may load its values on demand.
+    if isinstance(table, dict):
+        return list(dict.items(table))
+    return table.items() if isinstance(table, _Cells) else list(enumerate(table))
 
 
 def path_of(path: str, key: Any) -> str:

@@ -44,7 +44,7 @@ def reachable(model: torch.nn.Module) -> list[Found]:
             Found(path_of(path, key), it, holder, key)
             for path, holder, _ in Walk(model).holders
             for key, it in items_of(holder)
-            if isinstance(it, torch.Tensor) and key not in PASSED_OVER and it.numel() and not it.is_meta
+            if issubclass(type(it), torch.Tensor) and key not in PASSED_OVER and it.numel() and not it.is_meta
             if it.layout is not torch.strided or it.untyped_storage() not in unread
         ]
 
@@ -55,7 +55,7 @@ def numbers(model: torch.nn.Module) -> dict[str, str]:
         path_of(path, key): repr(it)
         for path, holder, _ in Walk(model).holders
         for key, it in items_of(holder)
-        if isinstance(it, int | float) and key not in PASSED_OVER and not isinstance(holder, set)
+        if issubclass(type(it), int | float) and key not in PASSED_OVER and not isinstance(holder, set)
     }
 
 
