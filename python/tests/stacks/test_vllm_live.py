@@ -24,7 +24,7 @@ CASES = {
     "padded experts": (lambda it: mixture(it, moe_intermediate_size=96), None, {}, set()),
     "shared out experts": (mixture, None, {"enable_expert_parallel": True}, set()),
     "stacked experts": (gpt_oss, None, {}, set()),
-    "absorbed attention": (deepseek, None, {}, {"gate.e_score_correction_bias"}),
+    "absorbed attention": (deepseek, None, {}, set()),
     "a state space": (falcon_h1, None, {}, {"mamba.A_log"}),
     "a pipeline": (experts, None, {"tensor_parallel_size": 1, "pipeline_parallel_size": 2}, set()),
     "slots for adapters": (dense, None, {"enable_lora": True, "mode": "auto"}, set()),
