@@ -1,15 +1,21 @@
 """An engine takes settings that differ from its own only if its operator allows them."""
 
+import contextlib
 import copy
 import shlex
 from functools import partial
 
+import numpy as np
 import pytest
+import tokenizers
 import torch
 import transformers
+from known import known_bug
 
 import reshard
+from reshard._engines import starting
 from reshard._engines.settings import Settings
+from reshard._files import file_shards
 from reshard.torch import Publisher
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -105,3 +111,102 @@ def test_a_layer_in_a_folder_of_its_own_must_be_the_engines(store, model, tmp_pa
         with pytest.raises(reshard.InvalidArgument, match=f"its {name} isn't"):
             check({name: other})
     follow_the_advice(monkeypatch, partial(check, {layer: "two"}), layer)
+
+
+def compare(folder, kind, ours, theirs):
+    (live := kind(**copy.deepcopy(ours))).save_pretrained(folder)
+    given = kind(**copy.deepcopy(ours | theirs))
+    Settings(live, str(folder), None)._compare(given.to_json_string().encode(), 1)
+
+
+SCORES = {"architectures": ["LlamaForSequenceClassification"], "id2label": {0: "good", 1: "bad"}}
+
+
+@pytest.mark.parametrize(
+    ("kind", "ours", "theirs"),
+    [
+        ("Llama", SCORES, {"problem_type": "regression"}),
+        ("Llama", SCORES, {"problem_type": "multi_label_classification"}),
+        ("Llama", SCORES | {"problem_type": "regression"}, {"problem_type": None}),
+        ("Llama", SCORES, {"id2label": {0: "bad", 1: "good"}}),
+        ("Llama", SCORES, {"architectures": ["LlamaForTokenClassification"]}),
+        (
+            "Bert",
+            {"sentence_transformers": {"activation_fn": "torch.nn.modules.linear.Identity"}},
+            {"problem_type": "single_label_classification"},
+        ),
+        ("XLMRoberta", {}, {"pad_token_id": 0}),
+        ("LongcatFlash", {}, {"eos_token_id": 7}),
+    ],
+)
+def test_a_label_or_a_token_that_shows_in_answers_is_compared(tmp_path, monkeypatch, kind, ours, theirs):
+    check = partial(compare, tmp_path, getattr(transformers, f"{kind}Config"), ours, theirs)
+    follow_the_advice(monkeypatch, check, next(iter(theirs)))
+
+
+def test_what_trainers_set_by_themselves_passes_if_it_changes_no_answer(tmp_path):
+    tokens = {"pad_token_id": 3, "bos_token_id": None, "eos_token_id": 7}
+    compare(
+        tmp_path, transformers.LlamaConfig, SCORES, tokens | {"problem_type": "single_label_classification"}
+    )
+    compare(tmp_path, transformers.LlamaConfig, {}, tokens | SCORES)
+
+
+def tokenizer(words="abc", template="{{ messages }}", eos="a", **more):
+    core = tokenizers.Tokenizer(tokenizers.models.WordLevel({it: at for at, it in enumerate(words)}, "a"))
+    return transformers.PreTrainedTokenizerFast(
+        tokenizer_object=core, eos_token=eos, chat_template=template, **more
+    )
+
+
+def saved(folder, text=None, stops=1, **sampling):
+    """A model's small files. `stops` are those of both configs."""
+    transformers.LlamaConfig(eos_token_id=stops).save_pretrained(folder)
+    transformers.GenerationConfig(eos_token_id=stops, do_sample=True, **sampling).save_pretrained(folder)
+    if text is not None:
+        text.save_pretrained(folder)
+    return {it.name: it.read_bytes() for it in folder.iterdir()}
+
+
+def check_version(store, model, folder, files):
+    with store.writer(model, [reshard.Shard("weight", np.zeros(1)), *file_shards(files)]) as writer:
+        writer.publish().wait()
+    settings = Settings(transformers.LlamaConfig(), str(folder), None)
+    with contextlib.closing(settings.files):
+        settings.check(store, model, store.info(model), None)
+
+
+@pytest.mark.parametrize(
+    ("name", "changes"),
+    [
+        ("eos_token_id=0,2", {"stops": 2}),
+        ("eos_token_id=1,2", {"text": tokenizer(eos="c")}),
+        ("temperature=0.5", {"temperature": 0.5}),
+        ("chat_template=", {"text": tokenizer(template="{{ messages[0] }}")}),
+        ("tokenizer=", {"text": tokenizer("acb")}),
+    ],
+)
+def test_a_replica_that_took_its_files_from_the_store_refuses_others(
+    store, model, tmp_path, monkeypatch, name, changes
+):
+    for folder in (own := tmp_path / "checkpoint", taken := tmp_path.joinpath(*starting.FOLDERS, "hash")):
+        saved(folder, tokenizer())
+    files = saved(tmp_path / "version", **changes)
+    check_version(store, model, own, files)
+    follow_the_advice(monkeypatch, partial(check_version, store, model, taken, files), f"{name}.*restart")
+
+
+def test_a_trainer_may_save_the_same_tokenizer_and_stops_in_its_own_way(store, model, tmp_path):
+    for at, start in enumerate([tokenizer(), None]):
+        saved(taken := tmp_path.joinpath(*starting.FOLDERS, str(at)), start)
+        padded = tokenizer(pad_token="a", padding_side="left")
+        files = saved(tmp_path / "version", padded, stops=[0, 1], temperature=1.0)
+        check_version(store, model, taken, files)
+    check_version(store, model, taken, {"config.json": (taken / "config.json").read_bytes()})
+
+
+@known_bug("version-without-a-config-is-judged-by-its-tensors", pytest.fail.Exception, "DID NOT RAISE")
+def test_a_version_without_a_config_is_not_taken_for_any_model_of_its_shapes(store, model, tmp_path):
+    saved(tmp_path)
+    with pytest.raises(reshard.InvalidArgument):
+        check_version(store, model, tmp_path, {})

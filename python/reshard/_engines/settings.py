@@ -5,9 +5,10 @@ from __future__ import annotations
 import contextlib
 import copy
 import fnmatch
+import functools
 import json
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from typing import Any
 
 import transformers
@@ -23,9 +24,12 @@ from . import modules as _modules
 from .allowances import refuse_unless_allowed
 from .fingerprint import fingerprint_of
 from .forms import folder_of
+from .starting import is_from_the_store
+from .text_settings import TEXT_FILES, TextSettings
 from .version_files import VersionFiles
 
 CODE = "*.py"
+CROSS_ENCODER_ACTIVATION = "sbert_ce_default_activation_function"
 #: An update may be waiting for the thread that looks ahead.
 LOOK_AHEAD_S = 2.0
 #: The settings that may differ. Any other must be equal, so one that a new family adds is compared.
@@ -37,7 +41,7 @@ FREE = re.compile(
             r"finetuning_task|tokenizer_class",
             # Training. ESM and NLLB scale by their dropout of tokens when they infer too.
             r"(?!.*token_dropout).*(dropout|pdrop|layerdrop|drop_path|initializer).*|(.*_)?loss(_.*)?",
-            r"init_std|problem_type|gradient_checkpointing|pretraining_tp",
+            r"init_std|gradient_checkpointing|pretraining_tp",
             # What a call returns, how it is run, and when it stops.
             r"output_(attentions|hidden_states|router_logits)|return_dict|use_cache|.*_implementation",
             r"chunk_size_feed_forward|use_mamba_kernels|ep_size|(bos|eos|pad)_token_id",
@@ -46,6 +50,22 @@ FREE = re.compile(
         ]
     )
 )
+#: The free settings that some families compute with, by a pattern of their `model_type`.
+COMPUTED_WITH = {
+    # Positions are counted from the padding's id.
+    r".*roberta.*|camembert": ("pad_token_id", "bos_token_id", "eos_token_id"),
+    r"mpnet|esm": ("pad_token_id",),
+    # An n-gram starts anew after the end of a text.
+    r"longcat_flash.*|qwen4(_exp|_moe)?(_text)?": ("eos_token_id", "text_config.eos_token_id"),
+    # These put a token beside an image, or in its place.
+    r"chatglm": ("pad_token_id",),
+    r"gemma4": ("text_config.pad_token_id",),
+    r"kanana.*-v": ("text_config.eos_token_id",),
+    r"moondream3": ("bos_token_id",),
+    r"dory|hrm_text": ("initializer_range",),
+}
+#: Both kinds of classifier may have the same tensors.
+CLASSIFIES = re.compile(r"(Sequence|Token)Classification$")
 
 
 class Settings:
@@ -59,12 +79,14 @@ class Settings:
         self._saved: dict[str, Any] | None = None
         self._code: dict[str, str] = {}
         self._modules: dict[str, str] = {}
+        self._text: TextSettings | None = None
         # A later export may replace these files. Some formats of checkpoint have none.
         with contextlib.suppress(OSError, ValueError):
             folder = folder_of(checkpoint, revision)
             self._saved = _parsed((folder / CONFIG).read_bytes())
             self._code = hashes_of({it.name: it.read_bytes() for it in folder.glob(CODE)})
             self._modules = _modules.in_folder(folder)
+            self._text = TextSettings(folder) if is_from_the_store(folder) else None
         #: The last version that has passed, and its config and code.
         self._passed: tuple[str, int, str] | None = None
         self._passed_files: dict[str, bytes] = {}
@@ -79,11 +101,15 @@ class Settings:
             return
         sizes: dict[str, int] = getattr(info.tensors, "file_sizes", {})
         code = [it.removeprefix(FILE_PREFIX) for it in fnmatch.filter(sizes, FILE_PREFIX + CODE)]
-        layers = _modules.files_among(it.removeprefix(FILE_PREFIX) for it in sizes)
-        contents = self.files.read(store, model, info, [CONFIG, *code, *layers], timeout)
+        names = [it.removeprefix(FILE_PREFIX) for it in sizes]
+        layers = _modules.files_among(names)
+        of_text = list(filter(TEXT_FILES.fullmatch, names)) if self._text else []
+        contents = self.files.read(store, model, info, [CONFIG, *code, *layers, *of_text], timeout)
         if contents != self._passed_files:
             _modules.refuse_others({it: contents[it] for it in layers}, self._modules, info.version)
             self._compare(contents[CONFIG], info.version, {it: contents[it] for it in code})
+            if self._text:
+                self._text.check({it: contents[it] for it in of_text}, info.version)
         self._passed, self._passed_files = (model, info.version, fingerprint_of(info)), contents
 
     def look_ahead(self, store: reshard.Store, model: str, info: reshard.Info) -> None:
@@ -128,6 +154,9 @@ class Settings:
         for kind, name in (given.get("auto_map") or {}).items():
             if name != ours.get(kind):
                 yield f"auto_map.{kind}", _text(name), _text_of(kind, ours)
+        theirs, own = _classified(given), [_classified(it) for it in (vars(self._live), self._saved or {})]
+        if theirs and own[0] and theirs not in own:
+            yield "architectures", _text(given["architectures"]), _text(self._live.architectures)
 
     def _differences(self, given: dict[str, Any]) -> Iterator[tuple[str, str, str]]:
         """Each setting's name, with the version's value and the engine's. An absent one is empty."""
@@ -141,8 +170,9 @@ class Settings:
         if _kind(given) not in (live.model_type, _kind(saved)):
             yield "model_type", _text(_kind(given)), _text(live.model_type)
         # The engine's class fills in defaults, and gives a setting one name whatever release wrote the file.
-        theirs, first = (_flat(type(live).from_dict(copy.deepcopy(it)).to_dict()) for it in (given, saved))
-        ours = first, _flat(live.to_dict()), _after_a_trainer(saved, type(live)) or first
+        flat = functools.partial(_flat, used=_used_by(live))
+        theirs, first = (flat(type(live).from_dict(copy.deepcopy(it)).to_dict()) for it in (given, saved))
+        ours = first, flat(live.to_dict()), flat(_after_a_trainer(saved, type(live))) or first
         for name in sorted(theirs.keys() | first.keys()):
             if all(theirs.get(name, ...) != it.get(name, ...) for it in ours):
                 yield name, _text_of(name, theirs), _text_of(name, first)
@@ -170,7 +200,7 @@ def _after_a_trainer(saved: dict[str, Any], engines_class: Any) -> dict[str, obj
     try:
         kind = getattr(transformers, CONFIG_MAPPING_NAMES[saved["model_type"]])
         published = kind.from_dict(copy.deepcopy(saved)).to_json_string()
-        return _flat(engines_class.from_dict(_parsed(published.encode())).to_dict())
+        return dict(engines_class.from_dict(_parsed(published.encode())).to_dict())
     except Exception:
         # If that class is missing or refuses the file, no trainer has used it.
         return {}
@@ -180,7 +210,23 @@ def _kind(settings: Mapping[str, Any]) -> object:
     return settings.get("model_type")
 
 
+def _classified(settings: Mapping[str, Any]) -> set[str]:
+    return {it[1] for name in settings.get("architectures") or () if (it := CLASSIFIES.search(name))}
+
+
+def _used_by(live: Any) -> set[str]:
+    """The dotted names of the free settings that show in this engine's answers."""
+    families = (names for kind, names in COMPUTED_WITH.items() if re.fullmatch(kind, live.model_type))
+    return set().union(*families, ["id2label"] if _classified(vars(live)) else [])
+
+
 def _is_unused(name: object, settings: Mapping[Any, Any]) -> bool:
+    if name == "problem_type":
+        # Engines take this kind for granted, unless sentence-transformers has named an activation.
+        activations = settings.get("sentence_transformers"), settings.get(CROSS_ENCODER_ACTIVATION)
+        return not settings[name] or (
+            settings[name] == "single_label_classification" and not any(activations)
+        )
     if name == "max_position_embeddings":
         return not _scales_by_length(settings.get("rope_parameters"))
     # Qwen's setting says which layers have a sliding window, if any may.
@@ -195,14 +241,14 @@ def _scales_by_length(rope: object) -> bool:
     return derives_factor or rope.get("rope_type") == "dynamic" or any(map(_scales_by_length, rope.values()))
 
 
-def _flat(settings: Mapping[Any, Any], prefix: str = "") -> dict[str, object]:
-    """The settings that aren't `FREE`, by their dotted names."""
+def _flat(settings: Mapping[Any, Any], prefix: str = "", used: Collection[str] = ()) -> dict[str, object]:
+    """The settings that are `used` or aren't `FREE`, by their dotted names."""
     flat: dict[str, object] = {}
     for name, value in settings.items():
-        if FREE.fullmatch(str(name)) or _is_unused(name, settings):
+        if (FREE.fullmatch(str(name)) and f"{prefix}{name}" not in used) or _is_unused(name, settings):
             continue
         if isinstance(value, Mapping):
-            flat |= _flat(value, f"{prefix}{name}.")
+            flat |= _flat(value, f"{prefix}{name}.", used)
         else:
             flat[f"{prefix}{name}"] = json.loads(json.dumps(value, default=str))
     return flat

@@ -30,6 +30,8 @@ CONFIGS = ("config.json", "generation_config.json")
 #: The pause before a follower that was stopped or killed is started again.
 RESTART_S = 1.0
 PR_SET_PDEATHSIG = 1
+#: Where the files go, within the user's cache.
+FOLDERS = ("reshard", "files")
 
 _PYTHON = [sys.executable, "-P", "-m"]
 
@@ -60,6 +62,11 @@ def start(
         command = _command("follow", f"--engine={url}", *flags, "--", model)
         threading.Thread(target=_keep_running, args=[command], name="reshard-follow", daemon=True).start()
     return str(folder)
+
+
+def is_from_the_store(folder: Path) -> bool:
+    """Whether `start` has made it. A worker may have nothing else of the server's environment."""
+    return folder.parts[-3:-1] == FOLDERS
 
 
 def refuse(option: str) -> SystemExit:
@@ -98,7 +105,7 @@ def _run(*arguments: str) -> None:
 
 def _files(model: str, flags: list[str]) -> Path:
     """The same files always get the same path, since engines cache what they compile under that."""
-    root = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "reshard", "files")
+    root = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", *FOLDERS)
     root.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(dir=root) as scratch:
         _run("export", "--no-weights", *flags, "--", model, str(made := Path(scratch, "model")))
