@@ -426,6 +426,8 @@ class Updates:
         if path in paths and not is_present:
             clear_caches(self._core)
         answers = call()
+        if not is_present:
+            _running.recompute_for_adapter(self._core, request.lora_int_id)
         paths.pop(path, None)
         paths[path] = staged
         return answers

@@ -20,6 +20,9 @@ MAY_START = "_handle_blocked_waiting_request"
 
 def recompute(core: Any) -> int:
     """Send the running requests back to the queue. Return how many tokens they had computed."""
+    for request in core.scheduler.requests.values():
+        # vLLM would still deliver what a step under way makes for one that it has just preempted itself.
+        request.drop_stale_output |= request.num_stale_output_tokens > 0
     tokens = sum(min(it.num_computed_tokens, it.num_tokens) for it in core.scheduler.running)
     clear_caches(core)
     return tokens
@@ -38,9 +41,7 @@ def keep(core: Any) -> int:
     # A request in mid-prefill has no token that could name the old weights, so it begins again.
     unlabelled = [it for it in scheduler.running if not it.num_output_tokens]
     dropped = sum(it.num_computed_tokens for it in unlabelled)
-    for request in reversed(unlabelled):
-        scheduler.running.remove(request)
-        scheduler._preempt_request(request, time.monotonic(), drop_stale_output=True)
+    _send_back(scheduler, unlabelled)
     for pool in {it.block_pool for it in scheduler.kv_cache_manager.coordinator.single_type_managers}:
         pool.evict_blocks({it.block_id for it in pool.blocks if it.block_hash is not None})
     for request in scheduler.requests.values():
@@ -48,6 +49,25 @@ def keep(core: Any) -> int:
             _make_unique(request)
     core.reset_encoder_cache()
     return dropped
+
+
+def recompute_for_adapter(core: Any, adapter_id: int) -> None:
+    """After a swap. The adapter's requests have keys under which they would find the old one's blocks."""
+    scheduler = core.scheduler
+
+    def uses_it(request: Any) -> bool:
+        return request.lora_request is not None and request.lora_request.lora_int_id == adapter_id
+
+    _send_back(scheduler, list(filter(uses_it, scheduler.running)))
+    for request in filter(uses_it, scheduler.requests.values()):
+        _make_unique(request)
+        request.block_hashes[:] = _unique(request.block_hashes)
+
+
+def _send_back(scheduler: Any, requests: list[Any]) -> None:
+    for request in reversed(requests):
+        scheduler.running.remove(request)
+        scheduler._preempt_request(request, time.monotonic(), drop_stale_output=True)
 
 
 def _end_steps(core: Any) -> None:

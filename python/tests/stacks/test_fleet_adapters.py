@@ -157,6 +157,27 @@ def test_a_return_to_an_earlier_version_drops_what_was_cached_for_it(server, sto
     assert hits(server) > before
 
 
+def test_a_request_whose_adapter_is_replaced_goes_on_from_the_new_one_alone(server, store, model):
+    old, new = (publish(store, model, lora(seed, lora_alpha=32)) for seed in (1, 2))
+    assert load(server, model, old) is None
+    asked = {"model": model, "logprobs": 0, "return_tokens_as_token_ids": True, "temperature": 0}
+    stream = asked | {"prompt": PROMPT, "max_tokens": 350, "ignore_eos": True, "stream": True}
+    with requests.post(f"{server.url}/v1/completions", json=stream, stream=True) as reply:
+        lines = [next(events := filter(None, reply.iter_lines()))]
+        server.post("pause?mode=keep&clear_cache=false")
+        assert load(server, model, new) is None
+        server.post("resume")
+        lines += list(events)[:-1]
+    steps = [json.loads(it.removeprefix(b"data: "))["choices"][0]["logprobs"] for it in lines]
+    tokens = [int(it.removeprefix("token_id:")) for step in steps for it in step["tokens"]]
+    found, errors = [it for step in steps for it in step["token_logprobs"]], []
+    for at in range(-10, 0):
+        (fresh,) = answer(server, model, PROMPT + tokens[:at])
+        errors.append(abs(max(fresh.values()) - found[at]))
+    print("errors", errors)
+    assert sum(errors) / len(errors) < 0.05
+
+
 def test_a_wrong_adapter_is_refused_and_the_old_one_serves_on(server, store, model):
     assert load(server, model, publish(store, model, lora(1))) is None
     before, config = cached_answer(server, model), {"r": 2, "lora_alpha": 8, "target_modules": []}

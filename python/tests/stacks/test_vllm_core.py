@@ -15,13 +15,13 @@ from vllm.v1.request import RequestStatus
 import reshard
 from reshard.vllm._caches import clear_caches
 from reshard.vllm._core import Updates
-from reshard.vllm._running import Finishing
+from reshard.vllm._running import Finishing, recompute
 
 
 @pytest.mark.parametrize(("resets", "refusal"), [(True, None), (False, reshard.Unavailable)])
 def test_a_load_that_would_keep_old_caches_is_refused(resets, refusal):
     core = mock.Mock(EngineCoreProc, model_executor=mock.Mock())
-    core.scheduler = mock.Mock(get_kv_connector=lambda: None, running=[])
+    core.scheduler = mock.Mock(get_kv_connector=lambda: None, running=[], requests={})
     core.reset_prefix_cache.return_value = resets
     core.model_executor.collective_rpc.return_value, core._weight_version = ["2"], "1"
     loads = []
@@ -62,6 +62,12 @@ def test_finishing_waits_for_a_preempted_request_and_starts_no_other():
     assert not finishing.hold()
     finishing.release()
     assert may_start() == [True, True]
+
+
+def test_a_load_drops_the_token_that_is_under_way_for_a_request_which_vllm_has_preempted():
+    requests = {it: mock.Mock(drop_stale_output=False, num_stale_output_tokens=it) for it in (0, 1)}
+    recompute(mock.Mock(scheduler=mock.Mock(get_kv_connector=lambda: None, running=[], requests=requests)))
+    assert [it.drop_stale_output for it in requests.values()] == [False, True]
 
 
 def test_an_idle_core_answers_for_its_workers_only_for_a_while():
