@@ -328,13 +328,16 @@ class Updates:
             offer = self._held or (self._pending() if self.group or self._running == "finish" else None)
         # The front end must learn of any wait, so the first answer comes at once.
         deadline, self._held = Deadline(HOLDS_S if offer == self._held else 0, 0), offer
-        while isinstance(obstacle := offer and self._obstacle(offer), str) and deadline.left():
-            yield LOOK_EVERY_S
+        while (
+            isinstance(obstacle := offer and self._obstacle(offer, fields is None), str) and deadline.left()
+        ):
+            yield LOOK_EVERY_S * (10 if self.group and self.group.is_stopped() else 1)
         return obstacle
 
-    def _obstacle(self, offer: Offer) -> str | int | None:
+    def _obstacle(self, offer: Offer, is_trainers: bool) -> str | int | None:
         is_finishing = self._running == "finish"
-        if (group := self.group) is None or group.is_stopped():
+        # A trainer may update its paused servers one by one.
+        if (group := self.group) is None or (is_trainers and group.is_stopped()):
             return UNFINISHED if is_finishing and self._finishing.hold() else None
         group.offer(offer)
         if not group.have_reached(Phase.STAGED):

@@ -9,6 +9,7 @@ from __future__ import annotations
 import enum
 import functools
 import hashlib
+import json
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -42,6 +43,10 @@ def digest(value: object) -> int:
     return int.from_bytes(hashlib.blake2b(repr(value).encode(), digest_size=7).digest())
 
 
+def _key(rank: int) -> str:
+    return f"reshard/offer/{rank}"
+
+
 class Lockstep:
     """One core's part. Only the core's thread uses it.
 
@@ -57,19 +62,26 @@ class Lockstep:
         self.offers: list[Offer] | None = None
         self._core, self._load, self._on_news = core, load, on_news
         self._own = Offer()
+        #: What the others see of it in a caller's pause, once it has loaded there and has no new offer.
+        self._done = Offer()
         #: Whether the last exchange had an offer. The next then comes after one step.
         self._is_alert = False
 
     def is_stopped(self) -> bool:
-        """Whether a caller has paused all engines. Each then loads by itself, and `resume` compares them."""
+        """Whether a caller has paused all engines. They can't vote then, so `resume` compares them."""
         return bool(self._core.ignore_start_dp_wave and not self._core.engines_running)
 
     def offer(self, offer: Offer) -> None:
-        """Idle engines make no steps, so it starts them as a request would."""
+        """Idle engines make no steps, so it starts them as a request would. Paused ones use their store."""
         if offer.ballot != self._own.ballot:
             self.offers = None
         self._own, core = offer, self._core
-        if offer.phase and not (core.engines_running or core.ignore_start_dp_wave):
+        if self.is_stopped():
+            self._post(offer if offer.phase else self._done)
+            keys = list(map(_key, range(core.dp_group.size())))
+            if core.dp_store.check(keys):
+                self.offers = [Offer(*json.loads(it)) for it in core.dp_store.multi_get(keys)]
+        elif offer.phase and not (core.engines_running or core.ignore_start_dp_wave):
             core.engines_running = True
             if core.has_coordinator:
                 core.output_queue.put_nowait((-1, EngineCoreOutputs(start_wave=core.current_wave)))
@@ -81,7 +93,8 @@ class Lockstep:
 
     def note_weights(self, held: int) -> None:
         self.held = held
-        self.is_mixed &= not self.is_stopped()
+        if self.is_stopped():
+            self.is_mixed, self._done = False, self._own._replace(version=0)
 
     def end_step(self, call: functools.partial[bool]) -> bool:
         """Around vLLM's own vote on whether the engines make another step."""
@@ -103,10 +116,15 @@ class Lockstep:
 
     def resume(self, call: Callable[[], None]) -> None:
         """Around the end of a caller's pause, in which vLLM's cores also wait for each other."""
-        was_stopped = self.is_stopped()
+        if was_stopped := self.is_stopped():
+            self._done = Offer()
+            self._post(self._done)
         call()
         if was_stopped:
             self._exchange()
+
+    def _post(self, offer: Offer) -> None:
+        self._core.dp_store.set(_key(self._core.dp_group.rank()), json.dumps(offer))
 
     def _exchange(self) -> None:
         group = self._core.dp_group

@@ -91,10 +91,26 @@ def test_servers_whose_weights_differ_answer_nothing_until_both_have_loaded(
         servers[1].post("weight_checker", action="reset")
         list(pool.map(lambda it: it.post("resume"), servers))
     for it in servers:
-        assert requests.get(f"{it.url}/health").status_code == 503
+        until(lambda it=it: requests.get(f"{it.url}/health").status_code == 503)
         with pytest.raises(requests.HTTPError):
             it.answer(PROMPT)
     follow(version)
+    assert all_answer_as(servers, trainer, version)
+
+
+def test_paused_servers_also_wait_for_each_other(servers, store, model, trainer, publish):
+    first, second = (store.follow(model, it.url) for it in servers)
+    assert first.wait(publish()) == second.wait(1) == 1
+    second.close()
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda it: it.post("pause?mode=keep"), servers))
+        try:
+            version = publish()
+            replica_that(model, lambda it: it["name"] == servers[0].url and it["phase"] == "paused")
+            assert servers[0].version() == "1"
+            assert store.follow(model, servers[1].url).wait(version) == first.wait(version) == version
+        finally:
+            list(pool.map(lambda it: it.post("resume"), servers))
     assert all_answer_as(servers, trainer, version)
 
 

@@ -36,7 +36,7 @@ def test_a_load_that_would_keep_old_caches_is_refused(resets, refusal):
 @pytest.mark.parametrize("running", ["recompute", "keep"])
 def test_only_a_kv_cache_that_a_load_has_emptied_is_lent_to_it(running):
     core = mock.Mock(EngineCoreProc, model_executor=mock.Mock(), _weight_version="1")
-    core.scheduler, calls = mock.Mock(get_kv_connector=lambda: None, running=[]), []
+    core.scheduler, calls = mock.Mock(get_kv_connector=lambda: None, running=[], requests={}), []
     core.model_executor.collective_rpc = lambda method, args: calls.append((method, *args)) or ["2"]
     (updates := Updates(core))._running = running
     with mock.patch("reshard.vllm._running.keep", return_value=None):
