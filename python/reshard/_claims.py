@@ -16,6 +16,10 @@ class Claim(NamedTuple):
     is_made: bool
     #: Whether it came after the store's last load, whose state may be older than another trainer's.
     is_late: bool
+    #: The model's newest version once it was made, or 0.
+    found: int
+    #: The version that this rank's state is known to take account of, or 0.
+    known: int
 
 
 class Claims:
@@ -24,7 +28,10 @@ class Claims:
     def __init__(self) -> None:
         self._unmade = Token(draw_launch())
         self._made: dict[str, Token] = {}
+        self._found: dict[str, int] = {}
         self._loaded_under: dict[str, Token] = {}
+        #: The claim under which a reader last went to another process, which can't report its load.
+        self._lent_under: dict[str, Token] = {}
         #: By model, a token of this store, and that of the rank by which their group has opened.
         self._shared: dict[str, tuple[Token, Token]] = {}
 
@@ -40,18 +47,28 @@ class Claims:
     def own(self, model: str) -> Token:
         return self._made.get(model, self._unmade)
 
-    def for_a_save(self, model: str) -> Claim:
-        own = self.own(model)
+    def for_a_save(self, model: str, after: int | None) -> Claim:
+        own, found = self.own(model), self._found.get(model, 0)
         is_late = self._loaded_under.get(model, own) != own
+        has_loaded = own in (self._loaded_under.get(model), self._lent_under.get(model))
+        known = found if has_loaded or after == found else 0
         carried, shared = self._shared.get(model, (None, own))
-        return Claim(shared, True, is_late) if carried == own else Claim(own, model in self._made, is_late)
+        token, is_made = (shared, True) if carried == own else (own, model in self._made)
+        return Claim(token, is_made, is_late, found, known)
 
-    def note_claim(self, model: str, token: str) -> None:
-        self._made[model] = Token(token)
+    def note_claim(self, model: str, token: str, found: int) -> None:
+        self._made[model], self._found[model] = Token(token), found
+
+    def note_removal(self, model: str) -> None:
+        """The versions that the claim has found are gone."""
+        self._found.pop(model, None)
 
     def note_group(self, model: str, carried: Token, token: str) -> None:
         if carried == self.own(model):
             self._shared[model] = carried, Token(token)
+
+    def note_lent_reader(self, model: str) -> None:
+        self._lent_under[model] = self.own(model)
 
     def note_load(self, model: str, under: Token) -> None:
         """Finding no checkpoint counts too, since the trainer then starts afresh."""

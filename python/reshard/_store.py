@@ -137,7 +137,9 @@ class Store(ClosingAfterCommits):
         Of two calls that overlap, either may count as the later. Readers, imports, reverts and
         `reshard fence` leave the claim as it is, and a forced majority ends every claim.
         """
-        self._claims.note_claim(model, self._native.claim(_model(model), seconds(timeout, TRANSFER_TIMEOUT)))
+        deadline = Deadline(timeout, TRANSFER_TIMEOUT)
+        token = self._native.claim(_model(model), deadline.left())
+        self._claims.note_claim(model, token, max(self.versions(model, timeout=deadline.left()), default=0))
 
     def writer(
         self,
@@ -189,7 +191,7 @@ class Store(ClosingAfterCommits):
         native = self._native.writer(model, arrays, place, pairs, seconds(timeout, TRANSFER_TIMEOUT))
         token, has_taken_over = native.claim()
         if has_taken_over:
-            self._claims.note_claim(model, token)
+            self._claims.note_claim(model, token, 0)
         else:
             self._claims.note_group(model, own, token)
         self._unfinished.forget_finished()
@@ -457,6 +459,7 @@ class Store(ClosingAfterCommits):
     def remove_model(self, model: str, *, timeout: float | None = None) -> None:
         """Delete all of a model's versions. It is refused while one is pinned."""
         self._native.remove(_model(model), None, seconds(timeout, ASK_TIMEOUT))
+        self._claims.note_removal(model)
 
     def configure(
         self,

@@ -168,3 +168,26 @@ def _on_two_ranks(rank, url, model, folder):
 
 def test_the_claim_of_any_rank_is_that_of_all(cluster, model, tmp_path):
     torch.multiprocessing.spawn(_on_two_ranks, (cluster.url, model, tmp_path), nprocs=2)
+
+
+def test_a_claim_vouches_only_for_a_state_that_takes_account_of_the_newest_version(store, other, model):
+    start(other, model)
+    assert saves(other, model, 10)
+    loaded_elsewhere = CheckpointReader(other, model, "last")
+    assert resume(loaded_elsewhere) == 10
+    assert saves(other, model, 20)
+    store.claim(model)
+    for after in None, loaded_elsewhere.version:
+        with pytest.raises(reshard.InvalidArgument, match="no rank that saves has loaded it"):
+            save(CheckpointWriter(store, model, after=after), 11)
+    assert resume(loaded_elsewhere) == 20
+    writer = CheckpointWriter(store, model, after=loaded_elsewhere.version)
+    assert [save(writer, 21), save(writer, 22)] == [None, None]
+
+
+@pytest.mark.parametrize("removes_first", [False, True])
+def test_a_fresh_start_on_a_removed_model_needs_no_load(store, other, model, removes_first):
+    dcp.save({"w": torch.zeros(1)}, storage_writer=CheckpointWriter(other, model))
+    for call in [store.remove_model, store.claim][:: 1 if removes_first else -1]:
+        call(model)
+    assert saves(store, model, 1)

@@ -117,6 +117,12 @@ def agree_on_save(
             f"this trainer claimed model {name!r} only after its last load, so another may have saved a "
             f"later state; call `store.claim({name!r})` first, and then `exists()` and `dcp.load`"
         )
+    if (found := max(save.claim.found for save in saves)) > max(save.claim.known for save in saves):
+        raise InvalidArgument(
+            f"model {name!r} had version {found} when this trainer claimed it, and no rank that saves has "
+            f"loaded it under that claim, so nothing was saved; if the state comes from that version, or is "
+            f"meant to replace it, give the writer `after={found}`"
+        )
     if any(save.has_timeout for save in saves):
         meet_before_each_step(driver, team, f"save of model {name!r}", timeout)
     return saves[0].launch, any(save.claim.is_made for save in saves)

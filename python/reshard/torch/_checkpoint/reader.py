@@ -97,6 +97,7 @@ class CheckpointReader(StorageReader):
         self._planned: tuple[Held, Metadata] | None = None
 
     def __getstate__(self) -> dict[str, Any]:
+        self._link.claims.note_lent_reader(self._name)
         return {**vars(self), "_planned": None}
 
     def __bool__(self) -> bool:

@@ -17,7 +17,7 @@ from torch.distributed.checkpoint.storage import StorageWriter, WriteResult
 from torch.futures import Future
 
 from reshard import Conflict, Error, InvalidArgument, Shard, Store, Writer
-from reshard._arguments import TRANSFER_TIMEOUT, seconds
+from reshard._arguments import TRANSFER_TIMEOUT, natural, seconds
 from reshard._claims import Token
 from reshard._torch.ranks.team import Team, describe
 from reshard._writer import encode_meta
@@ -76,6 +76,8 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         store: From `reshard.connect`. A pickled writer has no credential, and connects anew.
         name: The model's name.
         meta: Anything that JSON can hold, kept with the version as it is when each save is called.
+        after: The newest version that the state takes account of. It is needed only if the model had
+            checkpoints when it was claimed, and none of the saving processes has loaded one since.
         timeout: Seconds for each wait: for an earlier save, for the other ranks, and for the commit.
 
     Attributes:
@@ -84,8 +86,17 @@ class CheckpointWriter(StorageWriter, AsyncStager):
 
     _synchronize_after_execute = False
 
-    def __init__(self, store: Store, name: str, *, meta: Any = None, timeout: float | None = None) -> None:
+    def __init__(
+        self,
+        store: Store,
+        name: str,
+        *,
+        meta: Any = None,
+        after: int | None = None,
+        timeout: float | None = None,
+    ) -> None:
         self.version: int | None = None
+        self._after = None if after is None else natural("after", after)
         self._link, self._name, self._meta, self._timeout = Link(store, timeout), name, meta, timeout
         self._model, self._here = (self._link.cluster, name), _OfThisThread()
 
@@ -201,7 +212,7 @@ class CheckpointWriter(StorageWriter, AsyncStager):
 
     def _new_save(self, team: Team, checkpoint_id: str | None) -> Save:
         pin, self._here.next_pin = self._here.next_pin, None
-        claim = self._link.claims.for_a_save(self._name)
+        claim = self._link.claims.for_a_save(self._name, self._after)
         save = Save(self._model, team, pin if checkpoint_id is None else checkpoint_id, claim, self._timeout)
         try:
             save.meta = json.loads(encode_meta(self._meta) or "null")
