@@ -197,7 +197,12 @@ impl Connection {
         self.stream.is_encrypted()
     }
 
-    /// Sets the longest that the peer may be silent in one operation.
+    /// The longest that the peer may be silent in one operation.
+    pub fn patience(&self) -> Duration {
+        self.stream.socket.patience
+    }
+
+    /// Sets that.
     pub fn set_patience(&mut self, patience: Duration) {
         self.stream.socket.patience = patience;
     }

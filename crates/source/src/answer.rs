@@ -17,6 +17,8 @@ const ORDERS_AT_ONCE: usize = 8;
 const BUNDLE_BYTES: u64 = 256 << 10;
 /// The longest that a parcel waits for others. A request's last one waits for none.
 const BUNDLE_WAITS: Duration = Duration::from_millis(2);
+/// An asker that takes no byte for so long loses its call, if that keeps memory from others. It asks again when it wakes.
+const STALLED_AFTER: Duration = Duration::from_secs(5);
 
 /// The parcels of the next message, each with the place of its order.
 #[derive(Default)]
@@ -28,8 +30,6 @@ struct Bundle {
 
 impl Bundle {
     fn add(&mut self, place: u32, parcel: Parcel) {
-        // The next parcel may need the permit.
-        let parcel = if parcel.may_share_a_message() { parcel.counted_by(None) } else { parcel };
         self.due.get_or_insert_with(|| Instant::now() + BUNDLE_WAITS);
         self.bytes += parcel.bytes();
         self.parcels.push((place, parcel));
@@ -52,7 +52,7 @@ impl Outlet {
         takes_coded: bool,
         prepare: impl Fn(Order) -> F,
     ) -> Served {
-        let orders = orders.unpack()?;
+        let (orders, patience) = (orders.unpack()?, connection.patience());
         // The kernel's pages are only back once the asker writes again, which it does after the last parcel.
         let may_lend = orders.len() == 1;
         let mut orders = (0..).zip(orders).map(|(place, order)| {
@@ -77,7 +77,7 @@ impl Outlet {
                     parcel => parcel,
                 };
                 if !bundle.parcels.is_empty() && !parcel.as_ref().is_ok_and(Parcel::may_share_a_message) {
-                    ready.push_front((place, parcel.map(|parcel| parcel.counted_by(None))));
+                    ready.push_front((place, parcel));
                     break;
                 }
                 let mut parcel = parcel?;
@@ -86,7 +86,11 @@ impl Outlet {
                 bundle.add(place, parcel);
             }
             if bundle.parcels.is_empty() {
+                connection.set_patience(patience);
                 return Ok(());
+            }
+            if bundle.parcels.iter().any(|(_, parcel)| parcel.room.is_some()) {
+                connection.set_patience(STALLED_AFTER);
             }
             // The others go on meanwhile, or one that had been granted a lock would keep it while this asker is paused.
             let mut sending = pin!(self.send(connection, bundle.parcels));
@@ -94,9 +98,7 @@ impl Outlet {
                 tokio::select! {
                     biased;
                     sent = &mut sending => break sent?,
-                    Some((place, parcel)) = preparing.next() => {
-                        ready.push_back((place, parcel.map(|parcel| parcel.counted_by(None))));
-                    }
+                    Some(next) = preparing.next() => ready.push_back(next),
                 }
             }
         }

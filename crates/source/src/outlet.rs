@@ -27,8 +27,6 @@ const STAGER_SENDS: usize = 8;
 const STORE_SENDS: usize = 32;
 /// How long a slow or paused asker can keep one of those turns.
 const TURN_LASTS: Duration = Duration::from_secs(1);
-/// How long a parcel that its asker doesn't take keeps others from being packed.
-const PERMIT_LASTS: Duration = Duration::from_millis(100);
 
 /// The most that one slow asker makes the outlet expect of the next.
 const MAX_EXPECTED_DRAIN: Duration = Duration::from_millis(160);
@@ -118,7 +116,7 @@ impl Outlet {
 
     async fn write(&self, connection: &mut Connection, order: u32, parcel: Parcel) -> Served {
         let (plain_bytes, sent_before) = (parcel.bytes(), connection.frame_bytes().sent);
-        let Parcel { head, body, is_pooled, is_coded, may_be_coded, is_bulk, permit, .. } = parcel;
+        let Parcel { head, body, is_pooled, is_coded, may_be_coded, is_bulk, room: _room, .. } = parcel;
         let codes = may_be_coded
             && matches!(&body[..], [plain] if self.environment.chooses_to_code(connection, plain));
         let is_coded = is_coded || codes;
@@ -143,14 +141,7 @@ impl Outlet {
             }
             Ok(())
         };
-        {
-            let mut write = pin!(write);
-            let early = match permit {
-                Some(_permit) => timeout(PERMIT_LASTS, &mut write).await.ok(),
-                None => None,
-            };
-            if let Some(written) = early { written } else { write.await }.map_err(Failure::Broken)?;
-        }
+        write.await.map_err(Failure::Broken)?;
         let bytes = if codes { connection.frame_bytes().sent - sent_before } else { plain_bytes };
         self.sent_bytes.fetch_add(self.counted(connection, bytes), Relaxed);
         Ok(())

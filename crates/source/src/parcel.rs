@@ -5,12 +5,13 @@ use reshard_base::Result;
 use reshard_plan::Stencil;
 use reshard_wire::{
     PublishId,
-    message::{Head, ParcelName, Patch, PatchesHead},
+    message::{Head, ParcelName, Patch, PatchesHead, Shapes},
 };
-use tokio::sync::OwnedSemaphorePermit;
+
+use crate::room::Taken;
 
 /// Copying a longer parcel costs more than a message of its own.
-const MAX_SHARING_BYTES: u64 = 64 << 10;
+pub(crate) const MAX_SHARING_BYTES: u64 = 64 << 10;
 
 /// A head and the bytes that follow it.
 pub struct Parcel {
@@ -25,8 +26,8 @@ pub struct Parcel {
     pub(crate) may_be_coded: bool,
     /// Whether it yields the link to other parcels.
     pub(crate) is_bulk: bool,
-    /// Counts its memory while it waits for the link.
-    pub(crate) permit: Option<OwnedSemaphorePermit>,
+    /// Counts its memory, if that is a copy for its asker.
+    pub(crate) room: Option<Taken>,
 }
 
 impl Parcel {
@@ -40,7 +41,7 @@ impl Parcel {
             is_coded: false,
             may_be_coded: false,
             is_bulk: false,
-            permit: None,
+            room: None,
         }
     }
 
@@ -49,10 +50,15 @@ impl Parcel {
         Self { is_pooled: true, ..Self::new(head, vec![Bytes::from_owner(body)]) }
     }
 
-    /// A parcel of patches.
+    /// A parcel of patches. Long ones stay in the memory that all their askers share.
     pub fn of_patches(name: ParcelName, base: Option<PublishId>, patches: &[Patch]) -> Self {
-        let (head, body) = PatchesHead::join(name, base, patches);
-        Self::new(Head::Patches(head), vec![body])
+        let mut body = Vec::new();
+        let is_short = |part: &Bytes| part.len() as u64 <= MAX_SHARING_BYTES;
+        let parts = Vec::from_iter(patches.iter().flat_map(Patch::parts).cloned());
+        for run in parts.chunk_by(|one, next| is_short(one) && is_short(next)) {
+            body.push(if let [only] = run { only.clone() } else { run.concat().into() });
+        }
+        Self::new(Head::Patches(PatchesHead::of(name, base, Shapes::of(patches), &body)), body)
     }
 
     /// A parcel in which each stencil's piece of `extent` comes whole. It may take some milliseconds.
@@ -71,9 +77,9 @@ impl Parcel {
         Ok(Self::of_patches(name, base, &Vec::from_iter(stencils.iter().map(pack))))
     }
 
-    /// Keeps `permit` until the parcel is on its way.
-    pub fn counted_by(self, permit: Option<OwnedSemaphorePermit>) -> Self {
-        Self { permit, ..self }
+    /// Keeps `room` until the parcel has left.
+    pub fn counted_by(self, room: Option<Taken>) -> Self {
+        Self { room, ..self }
     }
 
     /// Says whether it is for a joiner, and so yields the link to a sync.

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use reshard_base::{Error, Result, timing::CUTS_LAST};
 use reshard_memory::{Budget, Buffer, Pool};
+use reshard_net::Connection;
 use reshard_plan::{Cutter, Gather, Stencil};
 use reshard_session::Environment;
 use reshard_wire::message::{Goal, Head, MAX_STENCIL_BYTES, Notice, ParcelName, Patch};
@@ -17,14 +18,15 @@ use crate::{
     Deltas, Parcel, Resident,
     cuts::Outline,
     notices::{MAX_COVERAGE, Notices, worth_cutting},
+    room::{Making, Rooms, Share},
 };
 
 /// The most deltas that are being cut at a time. Each has a cutter of some megabytes.
 const MAX_CUTTERS: usize = 16;
 /// Cutting an extent of up to this many bytes takes about as long as passing the work to another thread and back.
 const MAX_SHORT_BYTES: u64 = 64 << 10;
-/// How many packed parcels wait for the link at a time, which bounds their memory.
-const PACKED_AT_ONCE: usize = 32;
+/// How many whole extents are being hashed or summed at a time.
+const READINGS_AT_ONCE: usize = 32;
 /// How long the buffers for packing outlast the last request.
 const SCRATCH_KEPT_FOR: Duration = Duration::from_secs(2);
 
@@ -35,7 +37,7 @@ pub struct Workshop {
     notices: Mutex<Notices>,
     cutting_turns: Arc<Semaphore>,
     cutters: Mutex<Vec<Cutter>>,
-    packing_turns: Arc<Semaphore>,
+    rooms: Rooms,
     reading_turns: Arc<Semaphore>,
     scratch: Arc<Pool>,
     used: Mutex<Instant>,
@@ -59,8 +61,8 @@ impl Workshop {
             notices: Mutex::default(),
             cutting_turns: Semaphore::new(environment.threads().min(MAX_CUTTERS)).into(),
             cutters: Mutex::default(),
-            packing_turns: Semaphore::new(PACKED_AT_ONCE).into(),
-            reading_turns: Semaphore::new(PACKED_AT_ONCE).into(),
+            rooms: Rooms::default(),
+            reading_turns: Semaphore::new(READINGS_AT_ONCE).into(),
             scratch: Pool::new(Budget::new("the memory for packing", u64::MAX), false),
             used: Mutex::new(Instant::now()),
         })
@@ -74,6 +76,7 @@ impl Workshop {
     /// Frees what no request has needed for a while.
     pub fn trim(&self) {
         self.notices.lock().expire();
+        self.rooms.trim();
         let idle = self.used.lock().elapsed();
         if idle > SCRATCH_KEPT_FOR {
             self.scratch.keep_spares(|_| false);
@@ -83,27 +86,38 @@ impl Workshop {
         }
     }
 
-    /// Waits until there is memory for one more parcel that may have to be read from a disk. Those have turns of
-    /// their own, so that a slow disk holds up nothing that is in memory.
+    /// The memory that the parcels of this call may take.
+    pub fn share(&self, asker: &Connection, goal: &Goal) -> Arc<Share> {
+        self.rooms.share(asker.peer(), goal.model_bytes)
+    }
+
+    /// Waits until one more whole extent may be read, for an answer that is short.
     pub async fn reading_turn(&self) -> Option<OwnedSemaphorePermit> {
         self.reading_turns.clone().acquire_owned().await.ok()
     }
 
     /// Packs a parcel, after which the caller [checks](Resident::check) the extent. One contiguous run isn't copied.
-    pub async fn pack(&self, extent: &Resident, name: ParcelName, gather: &Gather) -> Result<Parcel> {
+    pub async fn pack(
+        &self,
+        share: &Share,
+        extent: &Resident,
+        name: ParcelName,
+        gather: &Gather,
+    ) -> Result<Parcel> {
         let packed_len = gather.check(extent.len() as u64)? as usize;
-        let (part, permit) = match gather.as_range() {
+        let (part, room) = match gather.as_range() {
             Some(range) => (Part(extent.buffer.clone(), range), None),
             None => {
-                let permit = self.packing_turns.clone().acquire_owned().await.ok();
-                *self.used.lock() = Instant::now();
                 // Few sizes, so that buffers are reused.
-                let mut buffer = self.scratch.take(packed_len.next_power_of_two())?;
+                let buffer_len = packed_len.next_power_of_two();
+                let room = share.take(Making::Packed, buffer_len as u64).await;
+                *self.used.lock() = Instant::now();
+                let mut buffer = self.scratch.take(buffer_len)?;
                 gather.pack(extent, 0, &mut buffer[..packed_len]);
-                (Part(Arc::new(buffer), 0..packed_len), permit)
+                (Part(Arc::new(buffer), 0..packed_len), room)
             }
         };
-        Ok(Parcel::pooled(Head::Packed { sum: name.checksum(part.as_ref()) }, part).counted_by(permit))
+        Ok(Parcel::pooled(Head::Packed { sum: name.checksum(part.as_ref()) }, part).counted_by(room))
     }
 
     /// The cuts of an extent's deltas for some stencils. Decoding a delta costs as much as dozens of narrow cuts, so

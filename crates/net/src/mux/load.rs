@@ -41,7 +41,8 @@ impl Load {
         Self { rank: bytes.max(1).ilog2() as u8 + if bytes < LARGE_BYTES { 0 } else { first } }
     }
 
-    pub(super) fn is_large(self) -> bool {
+    /// Whether its model is one that small models go ahead of.
+    pub fn is_large(self) -> bool {
         self.rank >= PATCHES
     }
 

@@ -15,7 +15,7 @@ use reshard_base::{Error, Result, timing::CUTS_LAST};
 use reshard_memory::{Budget, Pool};
 use reshard_plan::{Layout, MAX_OWNED_BYTES};
 use reshard_session::Session;
-use reshard_source::{Deltas, Parcel, Resident, Workshop, check_stencils};
+use reshard_source::{Deltas, Parcel, Resident, Share, Workshop, check_stencils};
 use reshard_wire::{
     Located,
     message::{Form, Goal, Order},
@@ -128,7 +128,12 @@ impl Depot {
 
 impl Intake {
     /// Cuts a parcel for this host or another, once its extent has come.
-    pub async fn parcel(&self, Order { extent, form }: Order, is_for_own_host: bool) -> Result<Parcel> {
+    pub async fn parcel(
+        &self,
+        share: &Share,
+        Order { extent, form }: Order,
+        is_for_own_host: bool,
+    ) -> Result<Parcel> {
         let Stock { session, workshop, goal, layout, shelves, .. } = &*self.cache;
         if extent.index >= layout.extent_count() {
             return Err(Error::invalid(format!("the layout has no extent {}", extent.index)));
@@ -154,7 +159,8 @@ impl Intake {
         match (uncut, form) {
             (Stocked::Whole(bytes), form) => {
                 let (parcel, span) =
-                    Box::pin(cut_whole((&session.environment, workshop), &bytes, goal.base, &form)).await?;
+                    Box::pin(cut_whole((&session.environment, workshop, share), &bytes, goal.base, &form))
+                        .await?;
                 self.cache.verify(&bytes, span).await.map(|()| parcel)
             }
             (Stocked::Deltas(deltas, seals), Form::Deltas) => Ok(deltas.uncut(seals.to_vec())),

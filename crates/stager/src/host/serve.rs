@@ -25,6 +25,7 @@ impl Stager {
         if !is_optional {
             self.keep_room.traffic.note();
         }
+        let share = self.workshop.share(connection, &goal);
         if tier == Tier::Keeper {
             let keep = self.keeps.lock().get(&goal.model).cloned();
             let keep = keep.ok_or_else(|| Error::unavailable("this host doesn't keep the model"))?;
@@ -32,7 +33,7 @@ impl Stager {
             return self
                 .outlet
                 .answer(connection, orders, takes_coded, |order| {
-                    keep.parcel((&goal, &layout), order, is_optional)
+                    keep.parcel(&share, (&goal, &layout), order, is_optional)
                 })
                 .await;
         }
@@ -48,7 +49,7 @@ impl Stager {
         let intake = working(connection, model.intake(&goal)).await?;
         let is_for_own_host = connection.is_local();
         self.outlet
-            .answer(connection, orders, takes_coded, |order| intake.parcel(order, is_for_own_host))
+            .answer(connection, orders, takes_coded, |order| intake.parcel(&share, order, is_for_own_host))
             .await
     }
 

@@ -8,7 +8,7 @@ use std::{
 use futures::StreamExt;
 use reshard_base::{Error, Result};
 use reshard_plan::{Layout, MAX_PARCEL_BYTES, Stencil};
-use reshard_source::{Deltas, Parcel, Resident, check_stencils};
+use reshard_source::{Deltas, Parcel, Resident, Share, check_stencils};
 use reshard_transfer::fetch::{Fetch, Source};
 use reshard_wire::{
     Located, PublishId,
@@ -44,6 +44,7 @@ impl Keep {
     /// Gives a parcel to a host of this site. An order that `is_passed_on` has come from another keeper.
     pub async fn parcel(
         self: &Arc<Self>,
+        share: &Share,
         (goal, layout): (&Goal, &Arc<Layout>),
         Order { extent, form }: Order,
         is_passed_on: bool,
@@ -66,10 +67,16 @@ impl Keep {
             return Ok(Parcel::of_patches(*name, goal.base, &patches));
         }
         // This future is large, and a sync makes one of the above for each extent.
-        Box::pin(self.fetch_and_cut(job, form, is_passed_on)).await
+        Box::pin(self.fetch_and_cut(share, job, form, is_passed_on)).await
     }
 
-    async fn fetch_and_cut(self: &Arc<Self>, job: Job, form: Form, is_passed_on: bool) -> Result<Parcel> {
+    async fn fetch_and_cut(
+        self: &Arc<Self>,
+        share: &Share,
+        job: Job,
+        form: Form,
+        is_passed_on: bool,
+    ) -> Result<Parcel> {
         if matches!(form, Form::Packed(..)) && self.is_far(&job.extent) && job.kept.chain.lock().is_empty() {
             // That may wait for hosts that are starting, and one of them may become the keeper.
             self.is_wanted(&job).await;
@@ -85,9 +92,9 @@ impl Keep {
         {
             return Ok(parcel);
         }
-        let mut parcel = self.cut(&job, &form).await;
+        let mut parcel = self.cut(share, &job, &form).await;
         if matches!(parcel, Err(Miss::Damaged)) {
-            parcel = self.cut(&job, &form).await;
+            parcel = self.cut(share, &job, &form).await;
         }
         match parcel {
             Ok(parcel) => Ok(parcel),
@@ -126,7 +133,7 @@ impl Keep {
         });
     }
 
-    async fn cut(self: &Arc<Self>, job: &Job, form: &Form) -> Result<Parcel, Miss> {
+    async fn cut(self: &Arc<Self>, share: &Share, job: &Job, form: &Form) -> Result<Parcel, Miss> {
         let (workshop, base, is_far) = (&self.workshop, job.goal.base, self.is_far(&job.extent));
         let all = 0..job.len() as usize;
         match form {
@@ -148,7 +155,7 @@ impl Keep {
             Form::Packed(_, gather) => {
                 gather.check(job.len())?;
                 self.note_whole_read(job.goal.layout);
-                let parcel = self.cut_from(job, &self.whole(job, is_far).await?, form).await?;
+                let parcel = self.cut_from(share, job, &self.whole(job, is_far).await?, form).await?;
                 // A far site takes a dense version from its keepers, and that is a sync itself.
                 Ok(parcel.yielding(job.extent.is_delta || !is_far))
             }
@@ -169,13 +176,19 @@ impl Keep {
                     return Ok(Parcel::of_patches(*name, Some(base), &patches));
                 }
                 // A reader that lacks a few pieces isn't worth a whole extent's crossing.
-                self.cut_from(job, &self.whole(job, false).await?, form).await
+                self.cut_from(share, job, &self.whole(job, false).await?, form).await
             }
         }
     }
 
-    async fn cut_from(&self, job: &Job, whole: &Arc<Base>, form: &Form) -> Result<Parcel, Miss> {
-        let tools = (&self.session.environment, &*self.workshop);
+    async fn cut_from(
+        &self,
+        share: &Share,
+        job: &Job,
+        whole: &Arc<Base>,
+        form: &Form,
+    ) -> Result<Parcel, Miss> {
+        let tools = (&self.session.environment, &*self.workshop, share);
         let (parcel, span) = cut_whole(tools, &whole.bytes, job.goal.base, form).await?;
         self.check(job, whole, span).await.map(|()| parcel)
     }

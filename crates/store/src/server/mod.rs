@@ -11,7 +11,7 @@ use reshard_base::{ErrorKind, Hash, Result, checksum, timing::CUTS_LAST};
 use reshard_net::Connection;
 use reshard_plan::{Delta, Gather, Stencil};
 use reshard_session::serve::{Failure, Served, reply, working};
-use reshard_source::{Deltas, FarSites, Outlet, Parcel, Workshop, check_stencils};
+use reshard_source::{Deltas, FarSites, Making, Outlet, Parcel, Share, Workshop, check_stencils};
 use reshard_wire::{
     ExtentId, PublishId,
     chain::State,
@@ -124,13 +124,15 @@ impl Server {
         connection: &mut Connection,
         Ask { goal, orders, is_optional, takes_coded, crossing, .. }: Ask,
     ) -> Served {
+        let share = self.workshop.share(connection, &goal);
         // Its own link limits another site. So its requests are no duty, and no traffic that repair or saving yields to.
         if let Some(crossing) = crossing {
             connection.pace();
             let (site, environment) = (self.far_sites.of(&crossing), &self.chains.environment);
             let is_encrypted = connection.is_encrypted();
             let may_code = || takes_coded && environment.may_code(is_encrypted);
-            let prepare = |order| site.take(environment, may_code(), self.parcel(&goal, order, Asker::Far));
+            let prepare =
+                |order| site.take(environment, may_code(), self.parcel(&goal, order, (Asker::Far, &share)));
             return self.outlet.answer(connection, orders, false, prepare).await;
         }
         if is_optional && self.duties.are_pressing() {
@@ -139,7 +141,9 @@ impl Server {
         let _duty = (!is_optional).then(|| self.duties.begin());
         self.chains.traffic.note();
         let asker = if is_optional { Asker::Patient } else { Asker::Waiting };
-        self.outlet.answer(connection, orders, takes_coded, |order| self.parcel(&goal, order, asker)).await
+        self.outlet
+            .answer(connection, orders, takes_coded, |order| self.parcel(&goal, order, (asker, &share)))
+            .await
     }
 
     /// Notes the stencils that a host will ask for.
@@ -162,7 +166,7 @@ impl Server {
         self: &Arc<Self>,
         goal: &Goal,
         Order { extent, form }: Order,
-        asker: Asker,
+        asker: (Asker, &Share),
     ) -> Result<Parcel> {
         let copy = self
             .chains
@@ -182,7 +186,7 @@ impl Server {
         goal: &Goal,
         copy: &Arc<ExtentCopy>,
         form: Form,
-        asker: Asker,
+        (asker, share): (Asker, &Share),
     ) -> Result<Parcel> {
         match form {
             Form::Fingerprints(name, stencils) => {
@@ -193,8 +197,8 @@ impl Server {
             Form::Uncut | Form::Deltas => {
                 self.uncut(goal.base, copy, asker, matches!(form, Form::Uncut)).await
             }
-            Form::Packed(name, gather) => self.packed(copy, name, &gather).await,
-            Form::Patches(name, stencils) => self.patches(goal, copy, name, stencils).await,
+            Form::Packed(name, gather) => self.packed(share, copy, name, &gather).await,
+            Form::Patches(name, stencils) => self.patches(share, goal, copy, name, stencils).await,
         }
     }
 
@@ -246,28 +250,30 @@ impl Server {
 
     async fn packed(
         self: &Arc<Self>,
+        share: &Share,
         copy: &Arc<ExtentCopy>,
         name: ParcelName,
         gather: &Gather,
     ) -> Result<Parcel> {
-        gather.check(copy.seal.len.into())?;
+        let bytes = gather.check(copy.seal.len.into())?;
         let is_on_disk = copy.memory.lock().is_none();
-        let permit = if is_on_disk { self.workshop.reading_turn().await } else { None };
+        let room = if is_on_disk { share.take(Making::Read, bytes.into()).await } else { None };
         match self.cache.read(copy, gather).await? {
             Span::Memory(extent) => {
-                drop(permit);
-                let parcel = self.workshop.pack(&extent.bytes, name, gather).await?;
+                drop(room);
+                let parcel = self.workshop.pack(share, &extent.bytes, name, gather).await?;
                 extent.verify(gather.span()).await.map(|()| parcel)
             }
             Span::Packed(bytes) => {
                 Ok(Parcel::new(Head::Packed { sum: name.checksum(&bytes) }, vec![bytes.into()])
-                    .counted_by(permit))
+                    .counted_by(room))
             }
         }
     }
 
     async fn patches(
         self: &Arc<Self>,
+        share: &Share,
         goal: &Goal,
         copy: &Arc<ExtentCopy>,
         name: ParcelName,
@@ -279,13 +285,13 @@ impl Server {
         {
             return Ok(Parcel::of_patches(name, base, &patches));
         }
-        let permit = self.workshop.reading_turn().await;
+        let room = share.take(Making::Read, whole_bytes).await;
         let extent = self.cache.read_whole(copy).await?;
         let pack = move || {
-            let parcel = Parcel::of_pieces(name, base, &extent, &stencils)?;
+            let parcel = Parcel::of_pieces(name, base, &extent, &stencils)?.counted_by(room);
             extent.check().map(|()| parcel)
         };
-        Ok(self.chains.environment.blocking(pack).await?.counted_by(permit))
+        self.chains.environment.blocking(pack).await
     }
 
     async fn cuts(

@@ -160,12 +160,10 @@ pub struct PatchesHead {
 }
 
 impl PatchesHead {
-    /// Lays patches end to end, and describes them.
-    pub fn join(name: ParcelName, base: Option<PublishId>, patches: &[Patch]) -> (Self, Bytes) {
-        let (shapes, body) = Shapes::join(patches);
-        let mut head = Self { shapes, sum: 0 };
-        head.sum = head.checksum(name, base, &body);
-        (head, body)
+    /// Describes patches that lie end to end in the parts of `body`.
+    pub fn of(name: ParcelName, base: Option<PublishId>, shapes: Shapes, body: &[Bytes]) -> Self {
+        let head = Self { shapes, sum: 0 };
+        Self { sum: head.checksum(name, base, body), ..head }
     }
 
     /// How many bytes follow it.
@@ -175,14 +173,17 @@ impl PatchesHead {
 
     /// The patches in `body`, if it is undamaged and is what was ordered.
     pub fn split(&self, name: ParcelName, base: Option<PublishId>, body: &Bytes) -> Result<Vec<Patch>> {
-        let patches = self.shapes.split(body).filter(|_| self.sum == self.checksum(name, base, body));
+        let patches = self
+            .shapes
+            .split(body)
+            .filter(|_| self.sum == self.checksum(name, base, std::slice::from_ref(body)));
         patches.ok_or_else(|| Error::unavailable("the patches' checksum is wrong"))
     }
 
-    fn checksum(&self, name: ParcelName, base: Option<PublishId>, body: &[u8]) -> u64 {
+    fn checksum(&self, name: ParcelName, base: Option<PublishId>, body: &[Bytes]) -> u64 {
         let mut sum = Checksum::default();
         sum.update(&encode(&(name, base, &self.shapes)));
-        sum.update(body);
+        body.iter().for_each(|part| sum.update(part));
         sum.finish()
     }
 }
