@@ -15,7 +15,8 @@ pub(super) fn mover(
     std::cmp::max_by_key(one, other, |id| dispensability(step, levelling, extent, *id))
 }
 
-/// The holder that is missed least, of those without which the rest can all be read now.
+/// The holder that is missed least, of those without which the rest can all be read now. Being away doesn't make one spare
+/// that keeps the copies apart.
 pub(super) fn spare(
     step: &Step,
     nodes: &Nodes,
@@ -24,17 +25,17 @@ pub(super) fn spare(
     holders: Holders,
 ) -> Option<NodeId> {
     let catalog = step.catalog;
-    let is_spare = |id: &NodeId| {
-        let rest = holders.without(*id);
-        catalog.are_apart(rest) && rest.iter().all(|other| nodes.serves(step, *other, extent))
-    };
-    holders.into_iter().filter(is_spare).max_by_key(|&id| {
+    let misfit = |id: NodeId| {
         let rest = holders.without(id);
-        (
-            rest.iter().map(|near| catalog.fit(id, *near, rest)).min(),
-            dispensability(step, levelling, extent, id),
-        )
-    })
+        rest.iter().map(|near| catalog.fit(id, *near, rest)).min()
+    };
+    let candidates = || holders.into_iter().filter(|id| catalog.are_apart(holders.without(*id)));
+    let worst = candidates().map(misfit).max()?;
+    let is_spare = |id: &NodeId| {
+        (misfit(*id) == worst || catalog.stores.get(id).is_none_or(|store| store.draining))
+            && holders.without(*id).iter().all(|other| nodes.serves(step, *other, extent))
+    };
+    candidates().filter(is_spare).max_by_key(|&id| (misfit(id), dispensability(step, levelling, extent, id)))
 }
 
 /// All versions of a chain should leave the same store, and the writer's host should keep its copy. Otherwise stores take turns.

@@ -233,6 +233,22 @@ fn a_third_holder_is_dropped_only_while_the_other_two_serve() {
 }
 
 #[test]
+fn the_only_holder_outside_a_rack_is_not_dropped_for_being_away() {
+    let beats = beats(&["b", "a", "a"]);
+    let (rig, extent) = (&mut committed_among(&beats, 3), ExtentId { publish: FIRST, index: 0 });
+    rig.catalog.apply(Command::AddHolder { extent, store: NodeId(3) }).unwrap();
+    let CatalogRequest::Heartbeat(third) = report(3, true) else { unreachable!() };
+    let third = CatalogRequest::Heartbeat(Heartbeat { place: Place::new(None, Some("a")).unwrap(), ..third });
+    let beats = [beats[0].clone(), beats[1].clone(), third];
+    rig.pass(10, &beats[1..]);
+    set_copies(rig, 2).unwrap();
+    rig.pass(3, &beats[1..]);
+    assert_eq!(holders(rig), [1, 2, 3]);
+    rig.pass(3, &beats);
+    assert!(holders(rig).len() == 2 && holders(rig).contains(&1));
+}
+
+#[test]
 fn three_copies_need_three_hosts_that_take_extents() {
     let rig = &mut Rig::new();
     assert_refused(set_copies(rig, 4), InvalidArgument, "copies is 2 or 3, not 4");
