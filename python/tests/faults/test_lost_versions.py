@@ -197,13 +197,13 @@ def test_a_version_isnt_lost_while_a_store_that_repair_has_replaced_is_away(make
     publish(store, "m", 7)
     cluster.up(wiped[1:])
     away.stop()
-    until(lambda: cluster.status()["extents_with_one_copy"], "the leader to miss the store")
-    until(lambda: not cluster.status()["extents_with_one_copy"], "repair")
+    until(lambda: cluster.next_status()["extents_with_one_copy"], "the leader to miss the store")
+    until(lambda: not cluster.next_status()["extents_with_one_copy"], "repair")
     for host in wiped:
         host.stop()
         shutil.rmtree(host.folder)
         host.start()
-    until(lambda: cluster.status()["extents_with_no_copy"], "the leader to miss the copies")
+    until(lambda: cluster.next_status()["extents_with_no_copy"], "the leader to miss the copies")
     with pytest.raises(reshard.Timeout):
         store.get("m", "w", 1, timeout=10)
     away.start()

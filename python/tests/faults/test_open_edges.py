@@ -134,6 +134,6 @@ def test_a_read_does_without_a_node_that_can_open_neither_a_buffer_nor_a_spill_f
     reader = store.reader("m", [reshard.Shard("w", out)])
     for held in [store.hold("m", timeout=PATIENCE) for _ in range(4)]:
         held.close()
-    until(lambda: not cluster.status()["holds"], "the links to be idle")
+    until(lambda: not cluster.next_status()["holds"], "the links to be idle")
     resource.prlimit(host.node.pid, resource.RLIMIT_NOFILE, (3, 3))
     assert reader.fetch(timeout=PATIENCE) == 1 and out.all()

@@ -67,11 +67,11 @@ def test_it_passes_while_third_copies_wait_for_room(make_cluster):
         return cluster.cli("status", "--check-restart", timeout=PATIENCE).returncode == 0
 
     def is_settled():
-        status = cluster.status()
+        status = cluster.next_status()
         return not status["unsaved"] or status.get("third_copies_without_room")
 
     writer = store.writer("m", [reshard.Shard("w", weights)], timeout=PATIENCE)
-    while not cluster.status()["unsaved"]:
+    while not cluster.next_status()["unsaved"]:
         weights[::8] = random.integers(0, 256, weights[::8].size, np.uint8)
         commit = writer.publish()
         commit.wait(saved=False, timeout=PATIENCE)
@@ -86,6 +86,6 @@ def test_it_passes_while_third_copies_wait_for_room(make_cluster):
         host.flags[-1] = "200MiB"
         host.start()
     until(may_restart, "the last store to catch up")
-    assert cluster.status()["extents_without_a_third_copy"] == 0
+    assert cluster.next_status()["extents_without_a_third_copy"] == 0
     commit.wait(timeout=PATIENCE)
     until(cluster.is_healthy, "a healthy cluster")

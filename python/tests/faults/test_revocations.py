@@ -350,9 +350,9 @@ def test_revoke_fails_until_the_nodes_behind_a_cut_refuse_the_credential(make_cl
     cluster.cut(cluster.hosts[:1], cluster.hosts[-1:])
     heal = cluster.cut(cluster.hosts[:1], cluster.hosts[2:4])
     revoke(cluster, url, away=cluster.hosts[2:4])
-    assert len(cluster.status()["revoked"]) == 1
+    assert len(cluster.next_status()["revoked"]) == 1
     heal()
-    until(lambda: all(it["alive"] for it in cluster.status()["nodes"]), "the nodes to be back")
+    until(lambda: all(it["alive"] for it in cluster.next_status()["nodes"]), "the nodes to be back")
     revoke(cluster, url)
     assert worker("int(held.get('w', timeout=5)[0])") != "7"
 

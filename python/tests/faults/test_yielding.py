@@ -57,8 +57,9 @@ def test_due_versions_do_not_yield_to_a_copy_in_a_second_rack(make_cluster):
     store = cluster.up().connect()
     publish_three_due_versions(store, 4)
     writer = store.writer("ours", [reshard.Shard("w", noise(10))])
+    (commit := writer.publish()).wait(PATIENCE, saved=False)
     with pytest.raises(reshard.Timeout):
-        writer.publish().wait(15)
+        commit.wait(15)
     assert (store.versions("ours"), store.versions("theirs")) == ([1], [1, 2, 3])
 
 
@@ -207,4 +208,4 @@ def test_a_fold_that_frees_no_memory_leaves_the_store_within_its_budget(make_clu
     with pytest.raises(reshard.Full) if disk == "1MiB" else contextlib.nullcontext():
         step(writer)
     assert publish_once(store, "small", noise(0.004)) == 1
-    assert all(it["usage"]["store_memory_bytes"] <= 64 * MIB for it in cluster.status()["nodes"])
+    assert all(it["usage"]["store_memory_bytes"] <= 64 * MIB for it in cluster.next_status()["nodes"])
