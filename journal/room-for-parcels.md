@@ -10,7 +10,7 @@ A parcel that is a copy for its asker takes its bytes from a *room* before it is
 
 - A source has three rooms: 256 MiB for packing from memory, 256 MiB for what may need a disk or be as long as an extent, and 64 MiB for small models. So loaders hold up no `fetch`, and neither holds up a small model.
 - Half of a room is for each asker's first parcel, and no asker gets over half of the rest. It takes 32 stuck askers to fill the room for packing, and 4 with pieces of 32 MiB to fill the other.
-- An asker that takes no byte for 5 s loses its call.
+- While over half of those first shares are taken, an asker that takes no byte for 5 s loses its call. We first did that always, and the scenario of eight paused readers showed that it ended calls which were in nobody's way.
 - Patches take no room. Long cuts are now sent from the memory that all askers share, where they were copied for each, and short parcels are bounded by their calls.
 
 ## Options

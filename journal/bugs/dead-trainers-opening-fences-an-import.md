@@ -18,7 +18,7 @@ The guard compares with the newest of all the groups that the opening would end.
 
 ## Test
 
-`an_opening_that_was_sent_before_an_import_began_does_not_fence_it` in `crates/cli/tests/scenarios/late_openings.rs`.
+`an_opening_that_was_sent_before_an_import_began_does_not_fence_it` in `crates/cli/tests/scenarios/late_requests.rs`.
 
 ## Cost
 

@@ -9,6 +9,6 @@ Packed parcels, and those of owners and keepers, had the same fault.
 
 **Fix.** [A parcel has room in bytes until it has left](../room-for-parcels.md). The same 48 workers take the stores to 735 and 796 MiB, of which 256 are their cache.
 
-**Cost.** An asker that takes no byte for 5 s loses its call, and asks again.
+**Cost.** While that room is scarce, an asker that takes no byte for 5 s loses its call, and asks again.
 
 **Test.** `test_pieces_that_wait_for_the_link_have_a_bound`, for both calls, and the tests of `crates/source/src/room.rs`.

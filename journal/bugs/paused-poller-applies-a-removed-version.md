@@ -18,6 +18,6 @@ four selectors, three timeouts, with a node and without. Three of them took the 
 
 **What may be left.** An independent tester (a model) paused 21 pollers for 38 s, 7 of them inside a call, ended their silent holds with `reshard release`, woke them, and removed the version 0 to 300 ms later.
 None took it. Those that were inside a call had their holds again within about 3 ms, so all removals but the quickest waited. By reading, a gap remains: the question asks whether the version exists, and not whether the hold does.
-If it is answered before a released hold is taken again, a removal between the two returns at once, and a short poll trusts the answer for up to 2 s. No run has shown that.
+If it is answered before a released hold is taken again, a removal between the two returns at once, and a short poll trusts the answer for up to 2 s. A later run [showed that](poll-gives-a-removed-version-after-its-hold-was-released.md).
 
 **Cost.** One read of the catalog, when a version comes to a watch that began in an earlier call. It runs beside the staging. A poller stages again after an outage of 15 s.

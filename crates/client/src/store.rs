@@ -295,7 +295,8 @@ impl Store {
 
     /// The versions that are committed and not deleted, in order.
     pub async fn versions(&self, model: &str, timeout: Duration) -> Result<Vec<u64>> {
-        let response = self.ask(CatalogRequest::Versions { model: model.to_owned() }, timeout).await?;
+        let response =
+            self.ask(CatalogRequest::Versions { model: model.to_owned(), polled: None }, timeout).await?;
         expect!(response, CatalogResponse::Numbers(numbers) => numbers)
     }
 

@@ -565,7 +565,7 @@ impl State {
             History { model, pin } => CatalogResponse::History(
                 catalog.models.get(model).map(|model| model.history(pin.as_deref())).unwrap_or_default(),
             ),
-            Versions { model } => {
+            Versions { model, .. } => {
                 let versions = catalog.models.get(model).into_iter().flat_map(|model| model.visible());
                 CatalogResponse::Numbers(versions.map(|version| version.info.number).collect())
             }

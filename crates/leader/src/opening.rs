@@ -27,6 +27,11 @@ const KEEP_DESERTED: Duration = Duration::from_secs(5);
 pub struct SealJob(Vec<Opening>);
 
 impl SealJob {
+    /// The group's model.
+    pub fn model(&self) -> &str {
+        &self.0[0].model
+    }
+
     /// Gives the group and its encoded layout.
     pub fn run(self) -> Result<(NewGroup, Bytes)> {
         self.run_with_extent_bytes(MAX_EXTENT_BYTES)

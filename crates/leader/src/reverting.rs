@@ -15,6 +15,7 @@ use reshard_catalog::{Command, Version};
 use reshard_wire::{
     ExtentId, Placed, PublishId, Selector,
     change::RequestId,
+    launch::ClaimId,
     message::{CatalogResponse, Occasion},
 };
 
@@ -58,6 +59,8 @@ struct Attempt {
     request: RequestId,
     model: String,
     source: Source,
+    /// Who had the model when the caller was last known to live.
+    owner: Option<ClaimId>,
 }
 
 impl Attempt {
@@ -82,7 +85,7 @@ impl Attempt {
 
     /// Tells the caller to ask again, and why, unless no wait would bring the version back.
     fn fail(&self, step: &mut Step, nodes: &Nodes, repair: &Repair, obstacle: &str) {
-        let Self { call, request, ref model, source } = *self;
+        let Self { call, request, ref model, source, .. } = *self;
         if let Some(outcome) = step.catalog.outcome_of(request) {
             return step.reply(call, outcome.map(response));
         }
@@ -119,7 +122,7 @@ impl Reverts {
             Ok(found) => found,
             Err(reason) => return step.propose(Pending::Reply(call), Command::Refuse { request, reason }),
         };
-        let attempt = Attempt { call, request, model, source };
+        let attempt = Attempt { call, request, owner: catalog.owner(&model), model, source };
         if matches!(source, Source::Version(_)) && info.state != reshard_wire::VersionState::Saved {
             return attempt.fail(step, nodes, repair, "it isn't saved yet");
         }
@@ -163,8 +166,11 @@ impl Reverts {
     fn commit_if_confirmed(&mut self, step: &mut Step, attempt: Attempt, round: Confirmation) {
         if round.is_complete() && attempt.is_misplaced(step) {
             attempt.put_off(step, MISPLACED);
+        } else if round.is_complete() && attempt.owner != step.catalog.owner(&attempt.model) {
+            // Its caller may have died since, and been replaced.
+            step.reply(attempt.call, Ok(CatalogResponse::Again));
         } else if round.is_complete() {
-            let (Attempt { call, request, model, source }, time_ms) = (attempt, step.unix_ms);
+            let (Attempt { call, request, model, source, .. }, time_ms) = (attempt, step.unix_ms);
             let command = match source {
                 Source::Version(version) => Command::Revert { request, model, version, time_ms },
                 Source::Parked(publish) => Command::Promote { request, model, publish, time_ms },

@@ -49,7 +49,7 @@ impl Needs {
             Watch { model, .. } | WatchPin { model, .. } | Upcoming { model } | Info { model, .. } => {
                 needs(Reader, [named(model)])
             }
-            Latest { model } | Versions { model } | History { model, .. } | NextNumber { model } => {
+            Latest { model } | Versions { model, .. } | History { model, .. } | NextNumber { model } => {
                 needs(Reader, [named(model)])
             }
             Resolve { model, hold, .. } | Keep { model, hold, .. } => {

@@ -185,7 +185,7 @@ impl Session {
 
     /// Whether a version is committed and not deleted. The user isn't told of the numbers, so no mark rises.
     pub async fn has_version(&self, model: &str, number: u64) -> Result<bool> {
-        let request = CatalogRequest::Versions { model: model.to_owned() };
+        let request = CatalogRequest::Versions { model: model.to_owned(), polled: Some(number) };
         let response = Box::pin(self.call_leader(&request, &mut 0)).await?;
         crate::expect!(response, CatalogResponse::Numbers(numbers) => numbers.contains(&number))
     }

@@ -6,8 +6,8 @@
 use std::{
     any::Any,
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
-    sync::Arc,
-    time::SystemTime,
+    sync::{Arc, LazyLock},
+    time::{Instant, SystemTime},
 };
 
 use futures::future::BoxFuture;
@@ -38,6 +38,10 @@ pub trait Process: Send + Sync {
     fn random_u64(&self) -> u64;
     /// See [`Environment::unix_ms`].
     fn unix_ms(&self) -> u64;
+    /// See [`Environment::wall_clock_lead_ms`].
+    fn wall_clock_lead_ms(&self) -> i64 {
+        0
+    }
     /// See [`Environment::variable`].
     fn variable(&self, name: &str) -> Option<String>;
     /// See [`Environment::host_id`].
@@ -131,6 +135,11 @@ impl Environment {
         self.process.unix_ms()
     }
 
+    /// How far the wall clock is ahead of the runtime's. That grows by the time for which the machine was suspended.
+    pub fn wall_clock_lead_ms(&self) -> i64 {
+        self.process.wall_clock_lead_ms()
+    }
+
     /// An environment variable that is set and not empty.
     pub fn variable(&self, name: &str) -> Option<String> {
         self.process.variable(name).filter(|value| !value.is_empty())
@@ -185,6 +194,11 @@ impl Process for RealProcess {
 
     fn unix_ms(&self) -> u64 {
         SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+    }
+
+    fn wall_clock_lead_ms(&self) -> i64 {
+        static BEGAN: LazyLock<Instant> = LazyLock::new(Instant::now);
+        self.unix_ms() as i64 - BEGAN.elapsed().as_millis() as i64
     }
 
     fn variable(&self, name: &str) -> Option<String> {

@@ -122,7 +122,7 @@ impl Marks {
                 mark.check(model, latest)?;
                 self.note_returned(model, latest);
             }
-            (Versions { model } | Revert { model, .. } | Promote { model, .. }, Numbers(numbers)) => {
+            (Versions { model, .. } | Revert { model, .. } | Promote { model, .. }, Numbers(numbers)) => {
                 self.note_returned(model, numbers.last().copied().unwrap_or(0))
             }
             (Info { model, .. } | Resolve { model, .. }, Resolved(resolved)) => {

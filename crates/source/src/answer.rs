@@ -9,7 +9,7 @@ use reshard_session::serve::{Served, working};
 use reshard_wire::message::{Head, Order, Orders};
 use tokio::time::{Instant, timeout_at};
 
-use crate::{Outlet, Parcel};
+use crate::{Outlet, Parcel, room::Taken};
 
 /// How many of a request's parcels are being prepared, or wait to be sent, at a time. Those in a [`Bundle`] don't count.
 const ORDERS_AT_ONCE: usize = 8;
@@ -17,7 +17,7 @@ const ORDERS_AT_ONCE: usize = 8;
 const BUNDLE_BYTES: u64 = 256 << 10;
 /// The longest that a parcel waits for others. A request's last one waits for none.
 const BUNDLE_WAITS: Duration = Duration::from_millis(2);
-/// An asker that takes no byte for so long loses its call, if that keeps memory from others. It asks again when it wakes.
+/// An asker that takes no byte for so long loses its call, if that keeps scarce memory from others. It asks again when it wakes.
 const STALLED_AFTER: Duration = Duration::from_secs(5);
 
 /// The parcels of the next message, each with the place of its order.
@@ -89,7 +89,7 @@ impl Outlet {
                 connection.set_patience(patience);
                 return Ok(());
             }
-            if bundle.parcels.iter().any(|(_, parcel)| parcel.room.is_some()) {
+            if bundle.parcels.iter().any(|(_, parcel)| parcel.room.as_ref().is_some_and(Taken::is_scarce)) {
                 connection.set_patience(STALLED_AFTER);
             }
             // The others go on meanwhile, or one that had been granted a lock would keep it while this asker is paused.

@@ -59,7 +59,8 @@ impl Door {
         let bytes = bytes.min(self.room.quarter.into()) as u32;
         let both = async |own: &Arc<Semaphore>, count, common: &Arc<Semaphore>| {
             let own = own.clone().acquire_many_owned(count).await.expect("it is never closed");
-            Taken { _permits: [own, common.clone().acquire_many_owned(bytes).await.expect("nor is this")] }
+            let common = common.clone().acquire_many_owned(bytes).await.expect("nor is this");
+            Taken { room: self.room.clone(), _permits: [own, common] }
         };
         tokio::select! {
             biased;
@@ -71,7 +72,15 @@ impl Door {
 
 /// Counts a parcel's memory until it is dropped.
 pub struct Taken {
+    room: Arc<Room>,
     _permits: [OwnedSemaphorePermit; 2],
+}
+
+impl Taken {
+    /// Whether so many askers have room that the next may find none.
+    pub(crate) fn is_scarce(&self) -> bool {
+        self.room.for_firsts.available_permits() < self.room.quarter as usize
+    }
 }
 
 /// One asker's share of a source's memory, for all its calls on one connection.
@@ -160,6 +169,7 @@ mod tests {
         let shares = Vec::from_iter((0..31).map(|asker| share(&rooms, asker, LARGE)));
         let stuck = Vec::from_iter(shares.iter().map(|it| hoard(it, Making::Packed, PARCEL)));
         assert_eq!([stuck[0].len(), stuck[1].len(), stuck[2].len()], [17, 17, 1]);
+        assert!(stuck[0][0].is_scarce());
         assert!(hoard(&share(&rooms, 0, LARGE), Making::Packed, PARCEL).is_empty());
         assert_eq!(hoard(&share(&rooms, 99, LARGE), Making::Packed, PARCEL).len(), 1);
     }

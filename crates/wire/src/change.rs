@@ -53,6 +53,21 @@ pub enum Change {
     Claim { model: String, from: Option<ClaimId>, to: ClaimId },
 }
 
+impl Change {
+    /// The one model that it concerns, unless it concerns the cluster.
+    pub fn model(&self) -> Option<&str> {
+        use Change::*;
+        match self {
+            Pin { model, .. } | MovePin { model, .. } | BidForPin { model, .. } | Unpin { model, .. } => {
+                Some(model)
+            }
+            Remove { model, .. } | Discard { model, .. } | Configure { model, .. } => Some(model),
+            Archive { model, .. } | Fence { model } | Claim { model, .. } => Some(model),
+            Drain { .. } | DrainSpare(_) | RemoveNode(_) | Revoke(_) | Quota { .. } | FinishJob => None,
+        }
+    }
+}
+
 /// A change to a model's archive.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are described with their variant")]

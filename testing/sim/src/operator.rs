@@ -70,7 +70,7 @@ async fn look(session: &Session, model: &'static str) {
     let (question, latest) = (Question::new(model), chance(0.7));
     let request = match latest {
         true => CatalogRequest::Latest { model: model.into() },
-        false => CatalogRequest::Versions { model: model.into() },
+        false => CatalogRequest::Versions { model: model.into(), polled: None },
     };
     match session.call(&request).await {
         Ok(CatalogResponse::Numbers(numbers)) if latest => question.latest(numbers.first().map_or(0, |n| *n)),

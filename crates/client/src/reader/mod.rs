@@ -215,8 +215,8 @@ impl Reader {
         let (session, model) = (self.jobs.source.session(), &self.jobs.source.wanted.model);
         session.environment.check_running()?;
         let (told, deadline) = (session.marks.lock().of(model).told(), Instant::now().checked_add(timeout));
-        match self.mailbox.call(Wish { selector: selector.clone(), preferred, tenure, told, deadline }).await
-        {
+        let wish = Wish { selector: selector.clone(), preferred, tenure, told, deadline, woke_at: None };
+        match self.mailbox.call(wish).await {
             Some(Answer::Staged(work)) => {
                 session.marks.lock().note_returned(model, work.version.number);
                 Ok(Staged::new(self.jobs.clone(), self.mailbox.clone(), work, timeout))

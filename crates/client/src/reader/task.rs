@@ -20,6 +20,8 @@ use super::{
 
 /// How long a pull waits for the task to make room. A call that blocks may be blocking the task's only thread.
 const ROOM_WITHIN: Duration = Duration::from_secs(1);
+/// The wall clock may seem to gain this much between two calls, since the two clocks are read in turn.
+const CLOCKS_AGREE_WITHIN_MS: i64 = 20;
 
 type Reply = oneshot::Sender<Answer<Arc<Stage>>>;
 
@@ -94,6 +96,8 @@ struct Task {
     running: BTreeMap<JobId, AbortOnDropHandle<()>>,
     replies: BTreeMap<CallId, Reply>,
     calls: u64,
+    wall_clock_lead_ms: i64,
+    woke_at: Option<Instant>,
 }
 
 /// Dropping the handle stops the task and all its jobs.
@@ -108,6 +112,8 @@ pub(super) fn start(environment: &Environment, jobs: Arc<Jobs>) -> (Mailbox, Abo
         running,
         replies,
         calls: 0,
+        wall_clock_lead_ms: environment.wall_clock_lead_ms(),
+        woke_at: None,
     };
     (mailbox, AbortOnDropHandle::new(environment.spawn(task.run(inbox))))
 }
@@ -125,18 +131,22 @@ impl Task {
             for (id, _) in Vec::from_iter(self.replies.extract_if(.., |_, reply| reply.is_closed())) {
                 self.handle(Event::Cancelled(id), now);
             }
-            let event = self.event_of(message);
+            let event = self.event_of(message, now);
             self.handle(event, now);
             next_tick = self.reads.next_tick(now);
         }
     }
 
-    fn event_of(&mut self, message: Message) -> Event<Arc<Stage>> {
+    fn event_of(&mut self, message: Message, now: Instant) -> Event<Arc<Stage>> {
         match message {
             Message::Call(wish, reply) => {
                 self.calls += 1;
                 self.replies.insert(CallId(self.calls), reply);
-                Event::Called(CallId(self.calls), wish)
+                let lead = self.environment.wall_clock_lead_ms();
+                if lead > std::mem::replace(&mut self.wall_clock_lead_ms, lead) + CLOCKS_AGREE_WITHIN_MS {
+                    self.woke_at = Some(now);
+                }
+                Event::Called(CallId(self.calls), Wish { woke_at: self.woke_at, ..wish })
             }
             Message::Event(event) => event,
             Message::MakeRoom(reply) => {

@@ -173,7 +173,7 @@ fn nothing_is_read_without_a_quorum() {
     let (selector, hold) = (reshard_wire::Selector::Latest, reshard_wire::HoldId(1));
     let reads = [
         CatalogRequest::Latest { model: model.clone() },
-        CatalogRequest::Versions { model: model.clone() },
+        CatalogRequest::Versions { model: model.clone(), polled: None },
         CatalogRequest::Info { model: model.clone(), selector: selector.clone() },
         CatalogRequest::Resolve { model, selector, hold, by_node: false, heard: None },
         CatalogRequest::Models,

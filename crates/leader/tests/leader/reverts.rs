@@ -60,7 +60,10 @@ fn a_revert_is_made_once_wakes_readers_and_leaves_the_writers_open() {
     let [old, new] = [1, 4].map(|number| rig.catalog.describe(MODEL, number).unwrap());
     assert_eq!((new.version.publish, new.version.reverted_to, new.manifest), (FIRST, Some(1), old.manifest));
     commit(&mut rig, 2);
-    assert_eq!(rig.ask(CatalogRequest::Versions { model: MODEL.into() }), numbers(&[2, 3, 4, 5]));
+    assert_eq!(
+        rig.ask(CatalogRequest::Versions { model: MODEL.into(), polled: None }),
+        numbers(&[2, 3, 4, 5])
+    );
     assert_refused(rig.ask(revert(9, 1)), ErrorKind::NotFound, "was deleted");
 }
 

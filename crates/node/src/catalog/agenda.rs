@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use reshard_base::{
-    Result,
+    Result, Stamp,
     timing::{LEADER_TICK, MAX_CLOCK_STEP},
 };
 use reshard_leader::{Call, Event};
@@ -18,7 +18,8 @@ use tokio::{
 
 use super::backlog::Backlog;
 
-type Reply = oneshot::Sender<Result<CatalogResponse>>;
+/// Where a call's answer goes, and what its caller has seen.
+type Reply = (oneshot::Sender<Result<CatalogResponse>>, Stamp);
 /// An action that is being carried out.
 pub(super) type Work<'a> = BoxFuture<'a, Result<Event>>;
 
@@ -66,9 +67,14 @@ impl<'a> Agenda<'a> {
     }
 
     pub fn reply(&mut self, call: Call, response: Result<CatalogResponse>) {
-        if let Some(reply) = self.replies.remove(&call) {
+        if let Some((reply, _)) = self.replies.remove(&call) {
             _ = reply.send(response);
         }
+    }
+
+    /// What the sender of an unanswered call has seen.
+    pub fn seen(&self, call: Call) -> Stamp {
+        self.replies.get(&call).map(|(_, seen)| *seen).unwrap_or_default()
     }
 
     /// Fails when a proposal or a barrier does.

@@ -13,7 +13,7 @@ use reshard_raft::Leadership;
 use reshard_session::{Environment, expect};
 use reshard_wire::{
     Peer, Time,
-    message::{StoreRequest, StoreResponse},
+    message::{CatalogResponse, StoreRequest, StoreResponse},
 };
 use tokio::sync::mpsc;
 
@@ -21,7 +21,9 @@ use super::{
     Consensus,
     agenda::{Agenda, Input, Work},
     backlog::Backlog,
+    fencing::{Fences, Turn},
     passing::Routes,
+    removals::Polls,
 };
 
 /// The longest that a store may take to confirm a publish's extents. It may have to read all of its share of the model,
@@ -37,6 +39,7 @@ pub(super) async fn run(
     voter: Arc<dyn Consensus>,
     routes: Arc<Routes>,
     backlog: Backlog,
+    polls: Arc<Polls>,
     mut inputs: mpsc::UnboundedReceiver<Input>,
 ) {
     let mut leadership = voter.leadership();
@@ -45,10 +48,13 @@ pub(super) async fn run(
     loop {
         let now = leadership.borrow_and_update().clone();
         let work = async {
-            let Leadership::Leading { .. } = now else {
+            let Leadership::Leading { term } = now else {
                 while inputs.recv().await.is_some() {}
                 return std::future::pending().await;
             };
+            if term > 1 {
+                polls.note_succession();
+            }
             epoch = epoch.wrapping_add(1);
             tracing::info!("this voter leads the catalog");
             let term = Term { environment: &environment, voter: &*voter, routes: &routes, backlog: &backlog };
@@ -78,15 +84,26 @@ impl<'a> Term<'a> {
         if let Err(error) = self.bring_up_to_date().await {
             return error;
         }
-        let mut agenda = Agenda::new(inputs);
+        let (mut agenda, mut fences) = (Agenda::new(inputs), Fences::new(self.voter));
         loop {
             let (now, event) = match agenda.next().await {
                 Ok(next) => next,
                 Err(error) => return error,
             };
             let clock = Clock { now, unix_ms: self.environment.unix_ms() };
-            for action in self.voter.decide(&mut leader, clock, event) {
-                self.start(&mut agenda, action);
+            let mut screened = fences.screen(self.voter, event, |call| agenda.seen(call)).map(Turn::Take);
+            while let Some(turn) = screened.take().or_else(|| fences.next(self.voter, now)) {
+                let actions = match turn {
+                    Turn::Take(event) => self.voter.decide(&mut leader, clock, event),
+                    Turn::Again(calls) => calls
+                        .into_iter()
+                        .map(|call| Action::Reply(call, Ok(CatalogResponse::Again)))
+                        .collect(),
+                };
+                for action in actions {
+                    fences.note(&action);
+                    self.start(&mut agenda, action);
+                }
             }
         }
     }

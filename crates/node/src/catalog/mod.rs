@@ -126,7 +126,7 @@ pub(crate) struct CatalogServer {
     traffic: Arc<Traffic>,
     direct: direct_reads::DirectReaders,
     answers: answers::Answers,
-    fences: fencing::Fences,
+    polls: Arc<removals::Polls>,
     founders: upgrade::Founders,
     credentials: revocations::VoterCredentials,
     duplicate_ids: duplicate_ids::DuplicateIds,
@@ -168,11 +168,12 @@ impl CatalogServer {
         let duplicate_ids = duplicate_ids::DuplicateIds::new(voter.clone(), routes.clone());
         let witness = witness::Witness::new(voter.clone(), routes.clone(), address.clone());
         let backlog = backlog::Backlog::default();
+        let (environment, polls) = (session.environment.clone(), Arc::<removals::Polls>::default());
         let lead =
-            lead::run(session.environment.clone(), voter.clone(), routes.clone(), backlog.clone(), receiver);
+            lead::run(environment, voter.clone(), routes.clone(), backlog.clone(), polls.clone(), receiver);
         let callbacks = Arc::new(callbacks::Callbacks::new(routes.clone()));
         let lead = futures::future::join(lead, callbacks.clone().run()).map(drop);
-        let (calls, direct, answers, fences, credentials) = Default::default();
+        let (calls, direct, answers, credentials) = Default::default();
         (
             Self {
                 voter,
@@ -185,7 +186,7 @@ impl CatalogServer {
                 traffic,
                 direct,
                 answers,
-                fences,
+                polls,
                 founders: Default::default(),
                 credentials,
                 duplicate_ids,
@@ -369,21 +370,19 @@ impl CatalogServer {
                 return refused(error);
             }
         }
-        if let CatalogRequest::Open(opening) = &request
-            && self.fences.is_stale(&*self.voter, opening, seen)
+        if let CatalogRequest::Versions { model, polled: Some(version) } = &request
+            && self
+                .voter
+                .read(|catalog| catalog.model(model).is_ok_and(|it| it.versions.contains_key(version)))
         {
-            let response = Ok(CatalogResponse::Again);
-            return Ok(CatalogReply {
-                sighting: self.voter.sighting(seen),
-                ..CatalogReply::unstamped(response, Vec::new())
-            });
+            self.polls.note_question(model, *version);
         }
         let direct = self.begins_direct_read(&request);
         // After a force, a new archive may begin with a revert.
         let is_revert = sets_archive(&request)
             || matches!(request, CatalogRequest::Revert { .. } | CatalogRequest::Promote { .. });
         let keepalive = keepalive(&request).max(Duration::from_millis(keepalive_ms.unwrap_or(0).into()));
-        let response = connection.working_at(keepalive, self.answer(call, request, access)).await;
+        let response = connection.working_at(keepalive, self.answer(call, seen, request, access)).await;
         let mut response = response.inspect_err(|_| self.hang_up(call))?;
         if let Ok(CatalogResponse::Watched { ended, .. }) = &mut response {
             self.answers.hash_ends(ended);
@@ -452,8 +451,13 @@ impl CatalogServer {
 
     /// Has the leader's task answer a call.
     async fn tell_leader(&self, call: Call, event: Event) -> Result<CatalogResponse> {
+        self.ask_leader(call, Stamp::default(), event).await
+    }
+
+    /// The same for a caller's own request, which may count only if that has `seen` enough.
+    async fn ask_leader(&self, call: Call, seen: Stamp, event: Event) -> Result<CatalogResponse> {
         let (sender, reply) = oneshot::channel();
-        _ = self.inputs.send(Input::new(call, event, Some(sender)).counted_in(&self.backlog));
+        _ = self.inputs.send(Input::new(call, event, Some((sender, seen))).counted_in(&self.backlog));
         reply.await.unwrap_or(Ok(CatalogResponse::Elsewhere(None)))
     }
 
@@ -461,7 +465,13 @@ impl CatalogServer {
         _ = self.inputs.send(Input::new(call, Event::Hangup(call), None));
     }
 
-    async fn answer(&self, call: Call, request: CatalogRequest, access: Access) -> Result<CatalogResponse> {
+    async fn answer(
+        &self,
+        call: Call,
+        seen: Stamp,
+        request: CatalogRequest,
+        access: Access,
+    ) -> Result<CatalogResponse> {
         let (is_node, scope) = (access.covers(Role::Node), access.scope);
         let removed = match request {
             CatalogRequest::Answer(hash) => {
@@ -489,17 +499,19 @@ impl CatalogServer {
             }
             CatalogRequest::Change { change: Change::Remove { ref model, version }, .. } => {
                 let removal = removals::Removal { model: model.clone(), version };
-                let response = self.tell_leader(call, Event::Request(call, request, scope)).await?;
-                if !matches!(response, CatalogResponse::Elsewhere(_)) {
-                    removals::outwait_polls(|| self.voter.read(|catalog| removal.is_held(catalog))).await;
+                let response = self.ask_leader(call, seen, Event::Request(call, request, scope)).await?;
+                if !matches!(response, CatalogResponse::Elsewhere(_) | CatalogResponse::Again) {
+                    self.polls
+                        .outwait(&removal, || self.voter.read(|catalog| removal.is_held(catalog)))
+                        .await;
                 }
                 return Ok(response);
             }
             CatalogRequest::Change { change: Change::RemoveNode(id), .. } => Some(id),
             _ => None,
         };
-        let response = self.tell_leader(call, Event::Request(call, request, scope.clone())).await;
-        if let Ok(CatalogResponse::Elsewhere(_)) = response {
+        let response = self.ask_leader(call, seen, Event::Request(call, request, scope.clone())).await;
+        if let Ok(CatalogResponse::Elsewhere(_) | CatalogResponse::Again) = response {
             return response;
         }
         // The leader's state machine knows stores, and only Raft knows voters.

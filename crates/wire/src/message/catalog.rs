@@ -121,8 +121,12 @@ pub enum CatalogRequest {
     Layout(Hash),
     /// Answered with `Numbers`: none or one.
     Latest { model: String },
-    /// Answered with `Numbers`.
-    Versions { model: String },
+    /// Answered with `Numbers`. A poll names the version that it has staged, whose removal then waits while it trusts the answer.
+    Versions {
+        model: String,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        polled: Option<u64>,
+    },
     /// Answered with `Numbers`: the lowest that the model's next version may have.
     NextNumber { model: String },
     /// Answered with `Resolved`, but takes no hold and doesn't wait.

@@ -45,8 +45,15 @@ pub async fn connect(url: &str, door: &Door, lane: Lane) -> Result<Connection> {
 }
 
 pub async fn ask_catalog(url: &str, door: &Door, request: &CatalogRequest) -> Result<CatalogResponse> {
-    let call = CatalogCall::new(Default::default(), Errand::Ask(Cow::Borrowed(request)));
-    call_voter(connect(url, door, Lane::Catalog).await?, &call).await?.response
+    let mut seen = Default::default();
+    loop {
+        let call = CatalogCall::new(seen, Errand::Ask(Cow::Borrowed(request)));
+        let reply = call_voter(connect(url, door, Lane::Catalog).await?, &call).await?;
+        if reply.response != Ok(CatalogResponse::Again) {
+            return reply.response;
+        }
+        seen = reply.sighting.stamp;
+    }
 }
 
 pub async fn ask_data<R: Request>(url: &str, door: &Door, request: &R) -> Result<R::Response> {

@@ -20,7 +20,7 @@ mod ext4;
 mod fleets;
 mod histories;
 mod lapses;
-mod late_openings;
+mod late_requests;
 mod node_ties;
 mod order;
 mod owners;

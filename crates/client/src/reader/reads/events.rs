@@ -31,6 +31,8 @@ pub(crate) struct Wish {
     /// The highest version that the client's user had been told of when the call began.
     pub told: u64,
     pub deadline: Option<Instant>,
+    /// When the reader last found that its machine had been suspended. What it heard before is older than it seems.
+    pub woke_at: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]

@@ -15,6 +15,7 @@ pub(super) struct Call {
     pub tenure: Tenure,
     pub told: u64,
     pub deadline: Option<Instant>,
+    woke_at: Option<Instant>,
     /// This job and all later ones began during the call.
     first_job: JobId,
     /// Until when it waits for its own word that the version exists. It is set when the call finds the work done.
@@ -24,8 +25,8 @@ pub(super) struct Call {
 
 impl Call {
     pub fn new(id: CallId, wish: &Wish, first_job: JobId) -> Self {
-        let Wish { preferred, tenure, told, deadline, .. } = *wish;
-        Self { id, preferred, tenure, told, deadline, first_job, patient_until: None, setback: None }
+        let Wish { preferred, tenure, told, deadline, woke_at, .. } = *wish;
+        Self { id, preferred, tenure, told, deadline, woke_at, first_job, patient_until: None, setback: None }
     }
 
     pub fn has_begun(&self, job: Option<JobId>) -> bool {
@@ -95,7 +96,8 @@ impl Evidence {
     /// Asks whether the version exists, when that is due. It tells whether the call may go by an earlier answer.
     pub fn is_trusted<S>(&mut self, mut call: Option<&mut Call>, now: Instant, out: &mut Out<S>) -> bool {
         let (is_open, last) = (self.open_question().is_some(), self.question.map(|it| it.job));
-        let is_recent = now < self.dating.existed_at + PRESENCE_TRUSTED_FOR;
+        let is_recent = now < self.dating.existed_at + PRESENCE_TRUSTED_FOR
+            && call.as_ref().is_none_or(|call| call.woke_at <= Some(self.dating.existed_at));
         let wants_own = !self.is_impatient
             && call.as_mut().is_some_and(|call| call.is_patient(now) && (is_open || !call.has_begun(last)));
         match call {

@@ -50,7 +50,8 @@ impl Rig {
     fn call(&mut self, selector: Selector, timeout_ms: u64) -> Vec<Command<u64>> {
         self.calls += 1;
         let deadline = Some(self.now + Duration::from_millis(timeout_ms));
-        let wish = Wish { selector, preferred: None, tenure: self.tenure, told: self.told, deadline };
+        let wish =
+            Wish { selector, preferred: None, tenure: self.tenure, told: self.told, deadline, woke_at: None };
         self.handle(Event::Called(CallId(self.calls), wish))
     }
 
@@ -398,8 +399,36 @@ fn a_job_that_hangs_is_begun_afresh_and_the_next_may_take_twice_as_long() {
 #[test]
 fn a_preferred_version_replaces_what_was_kept() {
     let mut rig = Rig::with_finished(After(1));
-    let wish =
-        Wish { selector: After(1), preferred: Some(3), tenure: Tenure::Lease, told: 0, deadline: None };
+    let wish = Wish {
+        selector: After(1),
+        preferred: Some(3),
+        tenure: Tenure::Lease,
+        told: 0,
+        deadline: None,
+        woke_at: None,
+    };
     let preferring = start(2, Job::Stage(Order { preferred: Some(3), ..order(After(1)) }));
     assert_eq!(rig.handle(Event::Called(CallId(2), wish)), [preferring]);
+}
+
+#[test]
+fn a_poll_trusts_no_answer_from_before_its_machine_was_suspended() {
+    for was_suspended in [false, true] {
+        let mut rig = Rig::with_finished(After(1));
+        let now = Some(rig.at(100).now);
+        let woke_at = now.filter(|_| was_suspended);
+        let wish = Wish {
+            selector: After(1),
+            preferred: None,
+            tenure: Tenure::Lease,
+            told: 0,
+            deadline: now,
+            woke_at,
+        };
+        let commands = rig.handle(Event::Called(CallId(2), wish));
+        assert_eq!(
+            commands.iter().any(|it| matches!(it, Command::Answer(_, Answer::Staged(_)))),
+            !was_suspended
+        );
+    }
 }

@@ -178,7 +178,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         Listen { watcher: 1, name: Default::default(), done: [].into(), is_spare: false },
         Layout(layout),
         Latest { model: model() },
-        Versions { model: model() },
+        Versions { model: model(), polled: None },
         History { model: model(), pin: Some(SECRET.into()) },
         NextNumber { model: model() },
         AwaitSaved(reshard_wire::message::SaveQuery::new(model(), 1, None)),
