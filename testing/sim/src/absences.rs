@@ -235,7 +235,12 @@ impl Job {
         set_paused(holder, true);
         self.commit().await;
         check(newest().has_stand_ins(), "nobody stood in");
+        // Repair could otherwise overtake the put, if the leader looks just now.
+        let leader = world().log.borrow().leader.clone().expect("nothing has upset it").process.machine;
+        world().network.edit_cuts(|cuts| cuts.push((leader, holder)));
         set_paused(holder, false);
+        sleep(Duration::from_millis(500)).await;
+        world().network.edit_cuts(Vec::clear);
         self.recover().await;
         world().node(holder).and_then(|node| node.store.clone()).expect("it is up").report(&mut stats);
         check(stats.repaired_bytes == 0, "the holder's own put was cancelled");

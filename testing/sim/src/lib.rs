@@ -104,14 +104,12 @@ pub fn run_absence(story: Absence, seed: u64, trace: bool) -> Report {
 }
 
 /// Plays a story about a fleet, with no random faults. It may `assert!`, and `RESHARD_SIM_TRACE` prints what happens.
-/// `RESHARD_SIM_SHIFT` is added to the seed, to see what margin a story has.
 ///
 /// # Panics
 ///
 /// If a promise is broken.
 pub fn run_fleet(plan: Plan, seed: u64, story: impl AsyncFnOnce(&Fleet) + Send + 'static) {
     let trace = std::env::var_os("RESHARD_SIM_TRACE").is_some();
-    let seed = seed + std::env::var("RESHARD_SIM_SHIFT").map_or(0, |it| it.parse::<u64>().expect("a number"));
     let report = run_in(Scene::Planned(plan.clone()), seed, trace, async move || {
         world().calm.set(true);
         world().background.spawn(log::hold_elections());
@@ -137,7 +135,9 @@ fn run_on_a_thread(seed: u64, trace: bool, story: impl AsyncFnOnce() + Send + 's
     run_in(Scene::OneSite, seed, trace, story)
 }
 
+/// `RESHARD_SIM_SHIFT` is added to the seed, to see what margin a story has.
 fn run_in(scene: Scene, seed: u64, trace: bool, story: impl AsyncFnOnce() + Send + 'static) -> Report {
+    let seed = seed + std::env::var("RESHARD_SIM_SHIFT").map_or(0, |it| it.parse::<u64>().expect("a number"));
     let thread =
         thread::Builder::new().stack_size(STACK_BYTES).spawn(move || run_here(scene, seed, trace, story));
     thread.expect("a thread can be started").join().unwrap_or_else(|panic| resume_unwind(panic))
