@@ -6,7 +6,7 @@ A model, as a tester of what new users do.
 
 ## How it showed
 
-`reshard export MODEL FOLDER`, into a folder that `save_pretrained` had written, deleted its shards and exited with 0. Typing `export` for `import` was enough.
+`reshard export MODEL FOLDER`, into a folder that `save_pretrained` had written, deleted its shards and exited with 0. Typing `export` for `import` was enough. Other testers then lost an adapter to an adapter's export, and a config, a tokenizer and a README to a model's.
 
 ## Cause
 

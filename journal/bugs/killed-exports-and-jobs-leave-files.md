@@ -17,8 +17,8 @@ Only the killed process knew its uploads' ids. A bucket can't tell a dead owner 
 
 An export notes its uploads and its lock in a file in the runtime folder, which it keeps locked. The next export to that URL
 takes a note that isn't locked as proof of death. It aborts the uploads, so that no late request completes one, and then
-deletes the lock if that is still the dead export's. A small file's write that is still on its way can land after that,
-as it can when the lock is deleted by hand.
+deletes the lock if that is still the dead export's. Small files go up in parts too, and whoever takes the lock aborts those that are unfinished,
+so no killed export's write lands later. `a_killed_exports_late_write_harms_no_export_on_another_machine` shows that.
 
 **What stays open.**
 

@@ -25,4 +25,5 @@ def test_vllm_loads_each_preset_as_the_trainers_model(store, model, tmp_path):
 
 
 def test_vllm_finds_a_layer_that_stays_plain_under_its_own_name(store, model, tmp_path):
-    assert not sweep.not_right("Vllm", model, tmp_path / "export", ["falcon_h1"], sweep.WITH_PLAIN_BLOCKS)
+    families = ["falcon_h1", "granitemoehybrid"]
+    assert not sweep.not_right("Vllm", model, tmp_path / "export", families, sweep.WITH_PLAIN_BLOCKS)

@@ -2,6 +2,7 @@
 
 import every_family
 import pytest
+from known import known_bug
 
 import reshard
 
@@ -16,6 +17,17 @@ def test_sglang_loads_each_preset_as_the_trainers_model(store, model, tmp_path):
     families = ["deepseek_v3", "glm4v", "qwen3_5_moe", "qwen3_vl", "gpt_oss", "llama", "mistral3"]
     found = sweep.not_right("Sglang", model, tmp_path / "export", families)
     assert found == {("gpt_oss", it): "refused" for it in sweep.PRESETS}
+
+
+def test_sglang_finds_a_layer_that_stays_plain_under_its_own_name(store, model, tmp_path):
+    families = ["granitemoehybrid", "opt"]
+    assert not sweep.not_right("Sglang", model, tmp_path / "export", families, sweep.WITH_PLAIN_BLOCKS)
+
+
+@known_bug("sglang-fails-on-some-families-quantised-exports", AssertionError, "fails: KeyError")
+def test_sglang_loads_a_quantised_olmo(store, model, tmp_path):
+    found = sweep.not_right("Sglang", model, tmp_path / "export", ["olmo"], ["fp8-block"])
+    assert not found, str(found)
 
 
 def _refuses_an_engine_that_has_dropped_scales(engine, store, name, folder):

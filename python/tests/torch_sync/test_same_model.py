@@ -108,3 +108,20 @@ def test_a_pipelines_files_describe_all_of_its_stages(ranks, model, tmp_path):
     worker = peft.PeftModel.from_pretrained(base, tmp_path / "adapter").eval()
     torch.testing.assert_close(logits(worker), found, atol=1e-3, rtol=1e-3)
     assert json.loads((tmp_path / "merged/config.json").read_text())["tie_word_embeddings"] is False
+
+
+@pytest.mark.parametrize(
+    ("changes", "is_named"),
+    [
+        ({"use_cache": False, "attention_dropout": 0.1, "pad_token_id": 3}, True),
+        ({"num_hidden_layers": 1}, False),
+        ({"rope_parameters": {"rope_type": "default", "rope_theta": 1e6}}, False),
+    ],
+)
+def test_an_adapter_names_no_checkpoint_that_computes_otherwise(store, model, tmp_path, changes, is_named):
+    build("llama", 0).save_pretrained(tmp_path)
+    base = transformers.AutoModelForCausalLM.from_pretrained(tmp_path, **changes)
+    Publisher(store, model, peft.get_peft_model(base, peft.LoraConfig()), names="checkpoint").publish().wait()
+    with store.hold(model) as held:
+        name = json.loads(held.files()["adapter_config.json"])["base_model_name_or_path"]
+    assert name == (str(tmp_path) if is_named else "<changed in training>")

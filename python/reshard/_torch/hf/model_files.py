@@ -10,7 +10,7 @@ import torch
 
 from reshard import InvalidArgument
 from reshard._files import FILE_PREFIX, file_shards
-from reshard._torch.peft.adapters import ONE_CONFIG
+from reshard._torch.peft.adapters import BASE_CONFIG, ONE_CONFIG
 from reshard._torch.peft.digests import BASE_DIGESTS, Digests, lacking, written
 from reshard._torch.tensors.state import Scan
 
@@ -76,12 +76,15 @@ class ModelFiles:
         self._own[BASE_DIGESTS] = written(base)
         config = json.loads(self._own[ONE_CONFIG])
         if (checkpoint := config.get("base_model_name_or_path")) and not is_trusted:
-            from reshard._torch.peft.saved_base import digests_in, files_of
+            from reshard._torch.peft.saved_base import digests_in, files_of, has_config
 
-            if self._named_base is None:
-                self._named_base = digests_in(files_of(str(checkpoint), config.get("revision")))
             # A loader replicates the layers too, after which a layer's number isn't the checkpoint's.
-            by_name = not config.get("layer_replication")
+            by_name, place = not config.get("layer_replication"), (str(checkpoint), config.get("revision"))
+            if self._named_base is None:
+                # An adapter brings a resized embedding with it.
+                free = ["vocab_size", *([] if by_name else ["num_hidden_layers", "layer_types"])]
+                is_alike = BASE_CONFIG not in self._own or has_config(*place, self._own[BASE_CONFIG], free)
+                self._named_base = digests_in(files_of(*place)) if is_alike else {}
             self._has_new_base = any(lacking(base, self._named_base, by_name=by_name))
         self._write()
 

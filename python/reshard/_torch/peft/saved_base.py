@@ -5,7 +5,8 @@ from __future__ import annotations
 import contextlib
 import functools
 import json
-from typing import TypeAlias
+from collections.abc import Collection
+from typing import Any, TypeAlias
 
 import safetensors
 
@@ -32,6 +33,38 @@ def files_of(checkpoint: str, revision: str | None) -> Files:
         found = ((str(folder / it), (folder / it).stat()) for it in sorted(names))
         return tuple((path, it.st_ino, it.st_size, it.st_mtime_ns) for path, it in found)
     return ()
+
+
+def has_config(
+    checkpoint: str, revision: str | None, base_config: bytes | str, free: Collection[str]
+) -> bool:
+    """Whether it computes as a base with this config, by the engines' rule, apart from what is `free`."""
+    import transformers
+
+    from reshard._engines.settings import Settings
+
+    try:
+        saved = json.loads((folder_of(checkpoint, revision) / "config.json").read_bytes())
+        kinds = transformers.CONFIG_MAPPING
+        kind = (
+            kinds[saved["model_type"]] if saved.get("model_type") in kinds else transformers.PretrainedConfig
+        )
+        given = _with_values_of(json.loads(base_config), saved, free)
+        Settings(kind.from_dict(saved), checkpoint, revision).check_base(
+            json.dumps(given).encode(), checkpoint
+        )
+    except Exception:
+        # Each class of config has checks of its own.
+        return False
+    return True
+
+
+def _with_values_of(given: dict[str, Any], saved: dict[str, Any], names: Collection[str]) -> dict[str, Any]:
+    """Either may have them in its part for text."""
+    own = saved | (saved.get("text_config") or {})
+    if isinstance(text := given.get("text_config"), dict):
+        given = given | {"text_config": _with_values_of(text, own, names)}
+    return given | {it: own[it] for it in names if it in given and it in own}
 
 
 def digests_in(files: Files, rank: int = 0, ranks: int = 1) -> Digests:

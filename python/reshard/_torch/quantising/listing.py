@@ -12,8 +12,13 @@ from collections.abc import Collection, Iterator
 from .loadable import JOINED
 from .scheme import COMPRESSED, Scheme
 
-#: vLLM compares whole names with `quant_method="fp8"`, and has these starts for a family's layers.
-STARTS_IN_VLLM = {"gemma3n_text": ("model.", "model.self_decoder.")}
+#: By family, a pattern for a part of its layers' names, and what vLLM or SGLang has in that place.
+IN_ENGINES = {
+    "falcon_h1": (r"\.self_attn\.", "."),
+    "gemma3n_text": (r"^model\.", "model.self_decoder."),
+    "granitemoehybrid": (r"\.mamba\.", ".mixer."),
+    "opt": (r"^model\.decoder\.(.*)\.out_proj$", r"model.\1.o_proj"),
+}
 _MIXER = re.compile(r"model\.layers\.(\d+)\.mamba\.(.*)")
 _FUSED = {part: whole for whole, parts in JOINED.items() for part in parts}
 
@@ -27,14 +32,14 @@ def other_names(scheme: Scheme, family: str, plain: Collection[str], quantised: 
     names -= set(quantised)
     marks = set(filter(None, (next((it for it in _marks(name) if it not in taken), None) for name in names)))
     names |= _in_drafts(names, [*plain, *quantised]) - _in_drafts(quantised, [*plain, *quantised])
+    names |= {re.sub(*IN_ENGINES[family], it) for it in names if family in IN_ENGINES}
     names |= _mixers_in_vllm(names, [*plain, *quantised]) if family == "falcon_h1" else set()
     if scheme.config["quant_method"] == COMPRESSED:
         return names | {rf"re:(.*\.)?{re.escape(it)}(\..*)?$" for it in marks}
-    ours, theirs = STARTS_IN_VLLM.get(family, ("", ""))
     # transformers also compares an entry with the start and the end of each name, inside a word too.
     ends = "\n".join(["", *quantised, ""])
     marks = {it for it in marks if f"{it}\n" not in ends and f"\n{it}" not in ends}
-    return names | marks | {theirs + it.removeprefix(ours) for it in names if it.startswith(ours)}
+    return names | marks
 
 
 def _in_drafts(names: Collection[str], layers: Collection[str]) -> set[str]:
