@@ -72,6 +72,7 @@ Each file says how it ended.
 - [vLLM took an adapter whose base had another default](adapter-of-code-with-another-default-passes.md)
 - [An adapter was published over another that was merged](adapter-published-over-another-merged-one.md)
 - [vLLM answered from an old adapter's KV cache when a new cluster gave the same number](adapter-with-the-same-number-answers-from-old-kv.md)
+- [An adapter's export named a base that is another model](adapters-export-names-a-base-that-is-another-model.md)
 - [The advice to unpin could delete a saved version](advice-to-unpin-deletes-a-saved-version.md)
 - [Every voter gave way, and none led](all-voters-give-way.md)
 - [vLLM loaded a removed version that `init_info` had named](announced-version-loads-after-its-removal.md)
@@ -230,6 +231,7 @@ Each file says how it ended.
 - [An engine served a version with another config](engine-serves-a-version-with-another-config.md)
 - [An engine with only its node's socket loaded no version](engine-with-only-its-nodes-socket-loads-nothing.md)
 - [Engines on recent GPUs quantised FP8 blocks again](engines-quantise-fp8-blocks-again.md)
+- [Engines rounded a layer that stays plain for its shape](engines-round-a-layer-that-stays-plain-for-its-shape.md)
 - [Enrolling a host again dropped its settings](enroll-again-drops-settings.md)
 - [`enroll` succeeded though its node stayed out](enroll-again-succeeds-and-leaves-the-node-out.md)
 - [`enroll voter` succeeded for a host that would never vote](enroll-of-a-removed-voter-succeeds.md)
@@ -401,6 +403,7 @@ Each file says how it ended.
 - [An import mixes shards that have an export's random names](import-mixes-shards-with-drawn-names.md)
 - [An import committed one version's small files with another's weights](import-mixes-small-files-with-new-weights.md)
 - [`import` refused an index with a spare name](import-refuses-an-index-with-a-spare-name.md)
+- [An import left out the files that it couldn't read](import-saves-a-version-without-the-files-that-it-cannot-read.md)
 - [An import took pickles along](import-takes-pickles.md)
 - [An engine refuses an import whose own class of config works out a default](import-with-a-computed-default-is-refused.md)
 - [One task of an inference array ended its siblings](inference-array-task-ends-its-siblings.md)
@@ -818,6 +821,7 @@ Each file says how it ended.
 - [SGLang's API keys left the route for loads open](sglang-api-keys-leave-the-load-route-open.md)
 - [SGLang drops the scales of Llama's FP8 blocks](sglang-drops-llamas-block-scales.md)
 - [SGLang's embeddings named an older version](sglang-embedding-names-another-version.md)
+- [SGLang fails to load some families' quantised exports](sglang-fails-on-some-families-quantised-exports.md)
 - [SGLang keeps an old version's position embeddings of images](sglang-keeps-old-position-embeddings-of-images.md)
 - [Each load aborted SGLang's beam searches](sglang-load-aborts-running-requests.md)
 - [A load ended a user's pause of SGLang](sglang-load-ends-a-users-pause.md)

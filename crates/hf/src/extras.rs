@@ -23,6 +23,8 @@ const MAX_FILE_BYTES: u64 = 64 << 20;
 /// These stop an import of a folder that holds much else besides a model.
 const MAX_TOTAL_BYTES: u64 = 256 << 20;
 const MAX_FILES: usize = 1000;
+/// A disk's top folder has this one, which only root may list.
+const ROOTS_OWN: &str = "lost+found";
 /// Files with these endings hold other weights or an optimiser's state, which loaders must never mistake for
 /// a later version's.
 const WEIGHTS_SUFFIXES: &[&str] = &[
@@ -91,7 +93,8 @@ impl Extras {
                 names.push(name);
                 continue;
             }
-            let found = volume.visible(&folder.join(&name)).unwrap_or_default();
+            let found =
+                if name == ROOTS_OWN { Default::default() } else { volume.visible(&folder.join(&name))? };
             if !found.iter().any(|file| holds_weights(file)) {
                 inner.extend(found.iter().map(|file| format!("{name}/{file}")));
             }
@@ -100,13 +103,17 @@ impl Extras {
         names.sort_by_key(|name| !(name.contains("config") || name.contains("token")));
         inner.retain(|name| !extras.has(name));
         for name in names.into_iter().chain(inner).filter(|name| !holds_weights(name)) {
-            match read_if_small(volume, &folder.join(&name), room(&extras, total)) {
+            let (path, room) = (folder.join(&name), room(&extras, total));
+            let is_too_large = || matches!(volume.find(&path), Ok(Found::File { bytes }) if bytes > room);
+            match read_if_small(volume, &path, room) {
                 Ok(Some(bytes)) if !is_pickle(&bytes) => {
                     total += bytes.len() as u64;
                     extras.0.insert(name, bytes.into());
                 }
                 Ok(_) => {}
-                Err(error) => left_out.push(error.message),
+                // A link may lead nowhere, and a log may have gone since the listing.
+                Err(error) if is_too_large() || !volume.has(&path) => left_out.push(error.message),
+                Err(error) => return Err(error),
             }
         }
         Ok((extras, left_out))

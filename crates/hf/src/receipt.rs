@@ -105,7 +105,7 @@ pub fn check_exported<'a>(
     for name in names {
         let (path, own) = (folder.join(name), own_receipt(folder, name));
         // An empty file, as from `mktemp`, has nothing to lose.
-        while volume.find(&path).is_ok_and(|found| found != Found::File { bytes: 0 }) {
+        while volume.has(&path) && volume.find(&path) != Ok(Found::File { bytes: 0 }) {
             let records = match &mut records {
                 Some(records) => records,
                 None => records.insert(read(volume, &shared)?),

@@ -179,6 +179,12 @@ impl<'a> Replacement<'a> {
     fn old_model(&self) -> Result<BTreeSet<String>> {
         let (folder, paths) = (self.folder, self.paths());
         let whole = folder.join(WHOLE_FILE);
+        // A damaged list is replaced, but one that can't be read now may name shards that would stay.
+        for path in [INDEX_FILE, PENDING_FILE].map(|name| folder.join(name)) {
+            if let (Volume::Local, true) = (self.volume, self.volume.has_file(&path)) {
+                self.volume.read(&path, 0)?;
+            }
+        }
         let lists = [INDEX_FILE, PENDING_FILE].map(|name| Index::read(self.volume, &folder.join(name)));
         let indexed = Vec::from_iter(lists.iter().flatten().flat_map(Index::files));
         let mut old: BTreeSet<String> = (indexed.iter().map(|name| name.trim_start_matches("./").to_owned()))

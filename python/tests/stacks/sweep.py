@@ -59,7 +59,10 @@ def export(store, name: str, trainer: torch.nn.Module, quantize, folder: Path, *
         version = publisher.publish().wait(saved=False)
     shutil.rmtree(folder, ignore_errors=True)
     folder /= str(version)
-    subprocess.run([*COMMAND, "export", name, folder, *options], check=True, capture_output=True)
+    command = [*COMMAND, "export", name, folder, *options]
+    # What only transformers can't open is exported as it is stored.
+    if subprocess.run(command, capture_output=True).returncode:
+        subprocess.run([*command, "--as-stored"], check=True, capture_output=True)
     path = folder / "config.json"
     config = json.loads(path.read_text(), object_hook=lambda it: it | LACKING.get(it.get("model_type"), {}))
     path.write_text(json.dumps(config))

@@ -107,11 +107,17 @@ impl Volume {
     }
 
     pub fn has(&self, path: &Path) -> bool {
-        self.find(path).is_ok()
+        self.find(path).is_ok() || self.is_unreadable(path)
+    }
+
+    /// Such a file counts as there, so that whoever needs it meets the error. A bucket has [`Self::check_answered`].
+    fn is_unreadable(&self, path: &Path) -> bool {
+        let is_missing = |kind| matches!(kind, io::ErrorKind::NotFound | io::ErrorKind::NotADirectory);
+        matches!(self, Self::Local) && fs::metadata(path).is_err_and(|error| !is_missing(error.kind()))
     }
 
     pub fn has_file(&self, path: &Path) -> bool {
-        matches!(self.find(path), Ok(Found::File { .. }))
+        matches!(self.find(path), Ok(Found::File { .. })) || self.is_unreadable(path)
     }
 
     pub fn has_folder(&self, path: &Path) -> bool {

@@ -320,3 +320,27 @@ fn a_new_config_is_without_weights_for_long_enough_that_a_running_loader_misses_
     // Load can only make the gap longer.
     assert!(first("-of-00004") - first("config.json") >= 0.2, "{trace}");
 }
+
+#[test]
+fn a_file_that_cannot_be_read_is_never_taken_for_missing() {
+    let site = Site::new();
+    let home = &site.cluster.home;
+    site.export(1, FOUR);
+    let (index, shard) = (site.folder.join(INDEX), site.folder.join("model-00002-of-00004.safetensors"));
+    for (path, calls) in [(&index, "openat"), (&shard, "statx")] {
+        let inject = format!("--inject={calls}:error=EIO");
+        let ran = Ran::of(&mut site.traced(&["-f", "-P", path.to_str().unwrap(), &inject], 2, TWO));
+        assert_eq!((ran.code, site.version()), (Some(2), Some(1)), "{ran:?}");
+    }
+
+    save(&model(1), &home.path("in/model.safetensors"), None);
+    fs::create_dir(home.path("in/templates")).unwrap();
+    fs::write(home.path("in/tokenizer.json"), "{}").unwrap();
+    for name in ["in/templates", "in/tokenizer.json"] {
+        let mut import = Command::new("strace");
+        import.args(["-o", "/dev/null", "-f", "--inject=openat:error=EIO", "-P"]).arg(home.path(name));
+        import.args([env!("CARGO_BIN_EXE_reshard-tested"), "import", "back", "--url", &site.cluster.url]);
+        let ran = Ran::of(import.arg(home.path("in")).env("RESHARD_RUNTIME_DIR", home.path("")));
+        assert!(ran.code == Some(2) && ran.stderr.contains(name), "{ran:?}");
+    }
+}
