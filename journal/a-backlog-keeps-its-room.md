@@ -50,3 +50,10 @@ On stores below the planned size, a dead bucket stops every trainer once the dis
 ## Tests
 
 `crates/leader/tests/leader/room.rs` has the rules, and `python/tests/faults/test_yielding.py` runs them on real nodes.
+
+## Whether both losses can end
+
+A dead bucket takes nothing, and a trainer goes on making due versions. On finite disks the cluster must in the end either drop one of those or refuse a publish, so no rule ends both. The bound of 8 chooses the first on stores of the planned size, and never for a pinned version.
+To let another model's publish take the backlog's room was weighed again. It would delete due versions for a publish that may still fail, which is the loss that this rule ended.
+
+What could be mended is that nobody had to notice. An archive that has failed for a minute, or that a force has stopped, now fails `status --check` while versions wait for it. That of a restored backup doesn't, since it may be a trial.

@@ -13,7 +13,7 @@ None of these is fixed. They are in the [fault model](../docs/guarantees.md#the-
 
 | Limit | The attempt to refute it | Result | Test |
 |---|---|---|---|
-| Old disks pass for current ones | A counter outside the disk would show a snapshot. | Nothing outside is trusted to last: clocks and boot ids also change in a power cut. Copies on gVisor could be refused, but only with every restart there. | `test_a_cluster_that_is_restored_without_a_force_gives_a_number_again_only_from_snapshots`, `test_copies_out_of_reach_give_the_originals_numbers_only_if_they_are_disk_images`, `test_copies_of_every_node_pass_for_the_originals_without_times_of_birth_or_handles` |
+| Old disks pass for current ones | A counter outside the disk would show a snapshot. | Nothing outside is trusted to last: clocks and boot ids also change in a power cut. Copies on gVisor could be refused, but only with every restart there. | `test_a_cluster_that_is_restored_without_a_force_gives_a_number_again_only_from_snapshots`, `test_copies_out_of_reach_give_the_originals_numbers_only_if_they_are_disk_images`, `test_without_times_of_birth_or_handles_only_the_recipes_marks_tell_a_copy` |
 | A force or a restore loses commits | The stores still have the bytes. | They have no layout, number or pins, and most voters are gone, which is more than one fault. The lost number isn't given again. | `test_a_force_loses_a_commit_that_its_survivor_never_got_and_passes_its_number`, `test_a_restore_onto_new_disks_leaps_but_stays_below_a_far_number_that_a_writer_chose` |
 | A version that readers have is lost | One fault might do. | With one damaged copy it is saved. With two, the wait says `Lost`, and the reader's next version is exact. A rack is one fault, but nothing was acknowledged. | `test_a_version_that_a_reader_has_is_saved_unless_both_copies_are_damaged` |
 | The check passes on unread damage | The check could read. | It would be out of date as it returned, and the damage and the loss are two faults. | `test_the_check_passes_on_damage_until_something_reads_it` |

@@ -39,3 +39,6 @@ None.
 ## Since then
 
 What is left is not fixed. It is a limit of the [fault model](../../docs/guarantees.md#the-fault-model). [A review](../reviewing-the-fault-model.md) names the passing test that has replaced the expected failure.
+
+The manual no longer uses the check as the gate before a disk is taken away: that is `drain`. A drain now also has each holder that stays read its copy back before the extent moves, while the drained store can still mend it.
+That reads each of those files once, and only for the drained store's extents. `test_a_drain_mends_unread_damage_in_the_copies_that_it_leaves` shows it.

@@ -34,3 +34,6 @@ None.
 ## Since then
 
 What is left is not fixed. It is a limit of the [fault model](../../docs/guarantees.md#the-fault-model). [A review](../reviewing-the-fault-model.md) names the passing test that has replaced the expected failure.
+
+The backup recipe now adds a mark to each part in its archive, and never to the folder itself. A marked part is a copy on any file system until it is formatted or restored. A node also logs at its start if its file system can't tell copies.
+Copies that were made in another way, and backups of releases 0.3 and 0.4, have nothing that could tell them from an original, so they stay in the fault model.

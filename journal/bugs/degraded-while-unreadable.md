@@ -13,7 +13,7 @@ store has been silent for 3 s, and the health is `unknown` meanwhile.
 **What didn't work.** Calling such a version unreadable at once was the first plan. But a store that is only starved misses one question
 too, and operators remove the versions that are named.
 
-**Test.** `test_a_version_is_not_called_readable_once_both_its_stores_are_dead` in `python/tests/faults/test_check.py`, and
+**Test.** `test_a_version_is_unreadable_once_both_its_stores_are_dead_and_unknown_while_one_starts` in `python/tests/faults/test_check.py`, and
 `a_copy_counts_only_if_the_process_that_listed_it_has_answered` in `crates/proto/tests/proto/restarts.rs`.
 
 **Cost.** One more walk over the extents, only when a store doesn't answer.

@@ -29,4 +29,12 @@ The proxy gives the 409, since SeaweedFS doesn't. Neither has run against S3 its
 
 ## Cost
 
-A server that refuses conditions with another status than 501 takes no archive, unless [its code is `NotImplemented`](not-implemented-with-another-status.md). On one without conditions, a write that stalls after the last look can still come late.
+A server that refuses conditions with another status than 501 takes no archive, unless [its code is `NotImplemented`](not-implemented-with-another-status.md).
+
+## Since then
+
+On a server without conditions, a write that stalled after the last look could still land late, and name objects that a push had found damaged. A server that ignores the condition can't even be told from one that obeys it.
+So a manifest that is pushed or written again now has a revision, and is also stored under a key with that number, which nothing replaces. Readers take the highest. Records of pins never were replaced.
+
+A clock decides only between two writers that saw the same state, which a server with conditions rules out. Such a write costs a listing, a read and a put more, and a store's read of a manifest one listing.
+Release 0.7.0 ignores those keys. `a_manifest_that_a_server_without_conditions_takes_late_undoes_no_push` shows it. It has not run against S3 itself.

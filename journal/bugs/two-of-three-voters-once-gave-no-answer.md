@@ -16,3 +16,7 @@ The test then passed 87 times in a row on a busy machine. The same loss without 
 ## Fix
 
 None. The script now prints the last error of `reshard status`, which tells those two causes apart.
+
+The second cause can't end a job this way any more: the standby starts such nodes again, and they [now go on with a bare majority](kept-folders-of-a-job-that-lost-a-host-do-not-start.md).
+A full table of neighbours was guessed too, but the machines allow 262,144 entries, and had 160. 43 more runs on a loaded machine all passed.
+The test now keeps each node's log beside the job's, and a failure prints those, every process and the table's counts.

@@ -8,6 +8,7 @@ use std::{
 use bytes::Bytes;
 use futures::{
     StreamExt, TryStreamExt,
+    future::OptionFuture,
     stream::{self, BoxStream},
 };
 use reshard_base::{Context, Error, ErrorKind, Hash, Result, checksum};
@@ -23,7 +24,7 @@ use crate::{
     Header, Manifest, Origin, damaged,
     extent::MAX_HEADER_BYTES,
     manifest::{by_series_name, convert_pins, decode, encode, series_name},
-    names::{Key, RecordKey},
+    names::{Key, RecordKey, Revision},
     record::Record,
 };
 
@@ -39,6 +40,8 @@ const MAX_READS: usize = 12;
 pub struct Archived {
     pub(crate) bucket: Bucket,
     pub(crate) key: Key,
+    /// Its last revision, if it comes from a listing. That is the default if it has none.
+    pub(crate) last_revision: Option<Revision>,
 }
 
 /// What a version is made of.
@@ -72,8 +75,16 @@ impl Archived {
         info: &VersionInfo,
         Contents { layout, objects }: &Contents,
         (descent, model_pins, pin_changes): (Option<&ArchiveDescent>, Option<&ArchivedPins>, Option<u64>),
-        archived_ms: u64,
+        (archived_ms, is_push): (u64, bool),
     ) -> Result<u64> {
+        // A store that stalls from here on must not replace the manifest of a later push. Where the server lets it, the
+        // push's revision stands.
+        let key = self.key.manifest();
+        let old = self.bucket.head(&key).await?;
+        let revision = match old.is_some() || is_push {
+            true => self.highest_revision(old.is_some()).await?.saturating_add(1),
+            false => 0,
+        };
         let table = Vec::from_iter(objects.iter().flat_map(|object| object.0));
         let manifest = Manifest {
             model: name.model.clone(),
@@ -95,15 +106,32 @@ impl Archived {
             model_pins: model_pins.map(convert_pins),
             pin_changes,
             job: descent.and_then(|it| it.job).map(|job| job.to_string()),
+            revision,
         };
-        // A store that stalls from here on must not replace the manifest of a later push.
-        let (key, bytes) = (self.key.manifest(), Bytes::from(encode(&manifest)));
-        let old = self.bucket.head(&key).await?;
+        let bytes = Bytes::from(encode(&manifest));
         let put = |bytes: Vec<u8>| self.put(self.key.object(Hash::of(&bytes)), vec![bytes.into()]);
         let (layout_bytes, table_bytes) = futures::try_join!(put(layout.encode()), put(table))?;
         let manifest_bytes = bytes.len() as u64;
-        self.bucket.replace_on_any_server(&key, old.as_ref(), bytes).await?;
-        Ok(layout_bytes + table_bytes + manifest_bytes)
+        self.bucket.replace_on_any_server(&key, old.as_ref(), bytes.clone()).await?;
+        let revision_bytes = match revision {
+            0 => 0,
+            number => self.put(self.key.revision(Revision { number, archived_ms }), vec![bytes]).await?,
+        };
+        Ok(layout_bytes + table_bytes + manifest_bytes + revision_bytes)
+    }
+
+    /// A manifest may be there whose revision is still on its way.
+    async fn highest_revision(&self, has_manifest: bool) -> Result<u64> {
+        let listed = self.list_revisions().await?.number;
+        match OptionFuture::from(has_manifest.then(|| self.manifest_at(self.key.manifest()))).await {
+            None | Some(Err(Error { kind: ErrorKind::Lost, .. })) => Ok(listed),
+            Some(manifest) => Ok(listed.max(manifest?.revision)),
+        }
+    }
+
+    async fn list_revisions(&self) -> Result<Revision> {
+        let objects = self.bucket.list(&self.key.revisions()).await?;
+        Ok(objects.iter().filter_map(|it| Some(Key::parse_revision(&it.key)?.1)).max().unwrap_or_default())
     }
 
     /// Records the series' pins, while this is its newest version. No record replaces another, so a late one does no harm.
@@ -149,13 +177,25 @@ impl Archived {
         self.bucket.put(&key, Payload::from_iter(parts)).await.map(|()| bytes)
     }
 
-    /// Reads the version's manifest.
+    /// Reads the version's manifest, or the revision that a late write has displaced.
     pub async fn manifest(&self) -> Result<Manifest> {
+        let manifest = self.manifest_at(self.key.manifest()).await?;
+        let last = match self.last_revision {
+            Some(listed) => listed,
+            None => self.list_revisions().await?,
+        };
+        match last > (Revision { number: manifest.revision, archived_ms: manifest.archived_ms }) {
+            true => self.manifest_at(self.key.revision(last)).await,
+            false => Ok(manifest),
+        }
+    }
+
+    async fn manifest_at(&self, key: String) -> Result<Manifest> {
         let check = |bytes: Bytes| {
             let fits = |it: &Manifest| (it.version, it.id) == (self.key.number, self.key.id);
             Some(decode(&bytes)?).filter(fits).ok_or_else(|| damaged("a manifest has another version's name"))
         };
-        self.read(self.key.manifest(), None, check).await
+        self.read(key, None, check).await
     }
 
     /// Reads the version's layout, and the names of its extents' objects.

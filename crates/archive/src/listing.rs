@@ -1,6 +1,6 @@
 //! Finding the versions in an archive, and the one that a user means.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::BoxFuture;
 use reshard_base::{Error, Result};
@@ -50,7 +50,7 @@ impl Archive {
 
     /// The place of a version that the catalog has named.
     pub fn version(&self, name: &ManifestName) -> Archived {
-        Archived { bucket: self.bucket.clone(), key: Key::of(name) }
+        Archived { bucket: self.bucket.clone(), key: Key::of(name), last_revision: None }
     }
 
     /// The versions of one model or of all.
@@ -58,8 +58,14 @@ impl Archive {
         let objects = self.bucket.list(&manifests_folder(model)).await?;
         let mut keys = Vec::from_iter(objects.iter().filter_map(|object| Key::parse(&object.key)));
         keys.sort();
+        // The keys are in order, so each version's last revision stays.
+        let revisions = BTreeMap::from_iter(objects.iter().filter_map(|it| Key::parse_revision(&it.key)));
+        let archived = |key| {
+            let last_revision = Some(revisions.get(&key).copied().unwrap_or_default());
+            Archived { bucket: self.bucket.clone(), key, last_revision }
+        };
         Ok(Listing {
-            versions: keys.into_iter().map(|key| Archived { bucket: self.bucket.clone(), key }).collect(),
+            versions: keys.into_iter().map(archived).collect(),
             removals: objects.iter().filter_map(|object| Key::parse_removal(&object.key)).collect(),
             records: objects.iter().filter_map(|object| RecordKey::parse(&object.key)).collect(),
             leaves: OnceCell::new(),

@@ -60,6 +60,9 @@ pub struct Manifest {
     /// A hash of the job that has started from an id, and of that id.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub job: Option<String>,
+    /// Above that of any manifest of the version that its writer has seen. It is 0 for the first, unless that was pushed.
+    #[serde(default, skip_serializing_if = "reshard_base::wire::is_default")]
+    pub revision: u64,
 }
 
 /// A model's pins, each with its version.
@@ -197,6 +200,7 @@ mod tests {
             model_pins: None,
             pin_changes: None,
             job: None,
+            revision: 0,
         };
         let bytes = encode(&manifest);
         assert_eq!(decode::<Manifest>(&bytes), Ok(manifest));

@@ -23,6 +23,13 @@ pub(crate) fn manifests_folder(model: Option<&str>) -> String {
     model.map_or("versions".into(), |model| format!("versions/{}", model_folder(model)))
 }
 
+/// Orders the manifests of one version. Two share a number only on a server without conditional writes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Revision {
+    pub number: u64,
+    pub archived_ms: u64,
+}
+
 /// All that a manifest's key says.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Key {
@@ -58,6 +65,23 @@ impl Key {
     pub fn manifest(&self) -> String {
         let Self { model_folder, series, number, id } = self;
         format!("versions/{model_folder}/{series:016x}/{number:020}-{id}.json")
+    }
+
+    /// The folder of the manifest's revisions.
+    pub fn revisions(&self) -> String {
+        self.manifest().trim_end_matches(".json").to_owned()
+    }
+
+    pub fn revision(&self, Revision { number, archived_ms }: Revision) -> String {
+        format!("{}/{number:020}-{archived_ms:020}.revision", self.revisions())
+    }
+
+    /// It is `None` for any object that is no revision.
+    pub fn parse_revision(key: &str) -> Option<(Self, Revision)> {
+        let (folder, file) = key.strip_suffix(".revision")?.rsplit_once('/')?;
+        let (number, archived_ms) = file.split_once('-')?;
+        let revision = Revision { number: number.parse().ok()?, archived_ms: archived_ms.parse().ok()? };
+        Some((Self::parse(&format!("{folder}.json"))?, revision))
     }
 
     /// The version's origin, unless its manifest names another.

@@ -61,6 +61,8 @@ struct Job {
     need: Need,
     began: Time,
     haste: Haste,
+    /// Once a drain's copy is made: the other holders that have yet to read theirs back.
+    unread: Option<Vec<NodeId>>,
 }
 
 impl Job {
@@ -551,11 +553,41 @@ impl Repair {
             sources,
             need,
             began: step.now,
+            unread: None,
             haste: Haste { insists, lacks_only_deltas, min_room_bytes, hopeless_for },
         }))
     }
 
+    /// Has the next holder that a drain leaves read its copy back, while the drained store can still mend it. Says whether
+    /// there was one.
+    fn read_what_is_left(&mut self, step: &mut Step, nodes: &Nodes, extent: ExtentId) -> bool {
+        let job = self.running.get_mut(&extent).expect("it has just answered");
+        let Some(placed) = placement(step, extent).filter(|_| job.need == Need::Draining) else {
+            return false;
+        };
+        let unread = job.unread.get_or_insert_with(|| placed.holders.without(job.from).to_vec());
+        unread.retain(|id| nodes.is_storing(step, *id));
+        let Some(holder) = unread.pop() else { return false };
+        // Versions that share a chain cost one reading of it.
+        let since = self.waiting.get(&extent).map_or(job.began, |(since, _)| *since);
+        order_copy(
+            step,
+            Pending::Repair(extent),
+            holder,
+            extent,
+            &job.sources,
+            Some(since),
+            Haste::default(),
+        );
+        true
+    }
+
     pub fn copied(&mut self, step: &mut Step, nodes: &mut Nodes, extent: ExtentId, result: Result<()>) {
+        // The move is safe whatever became of another copy, and that holder's inventory tells of any damage.
+        let result = if self.running[&extent].unread.is_some() { Ok(()) } else { result };
+        if result.is_ok() && self.read_what_is_left(step, nodes, extent) {
+            return;
+        }
         let Job { from, to, ref sources, need, began, .. } = self.running[&extent];
         let until = step.now + REST_AFTER_FAILURE;
         let result = result.map_err(|error| error.kind);

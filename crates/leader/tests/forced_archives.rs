@@ -127,7 +127,7 @@ impl Run {
                         Contents { layout, objects: objects.into() },
                         (descent.as_deref(), model_pins.as_ref(), pin_changes),
                     );
-                    version.put_manifest(&order.manifest, &info, &contents, rest, 1).await.unwrap();
+                    version.put_manifest(&order.manifest, &info, &contents, rest, (1, false)).await.unwrap();
                 }
             }
             self.rig.handle(Event::Uploaded(ticket, Ok(Uploaded::default())));

@@ -30,7 +30,7 @@ use parking_lot::Mutex;
 use record::{FORMAT, Found, Record, is_garbled};
 use reshard_base::{Context, Error, NodeId, Result, random_u64};
 use reshard_net::{FolderLock, OpenDir, create_dir, shown};
-use reshard_raft::{LogState, LogSummary};
+use reshard_raft::{Birth, LogState, LogSummary};
 use reshard_wire::change::Warrants;
 pub(crate) use watch::LogFiles;
 
@@ -86,6 +86,12 @@ impl Folder {
         };
         let mut folder = Self::read(own, inner, lock)?;
         folder.inner.iter().for_each(Place::make_private);
+        if std::fs::File::open(folder.path()).and_then(|it| Birth::of(&it)).is_ok_and(|it| !it.is_known()) {
+            tracing::warn!(
+                "the file system of {dir:?} gives no times of birth, so a copy of this folder passes for the original. \
+                 Take backups only as docs/operations/backups.md says, which marks them"
+            );
+        }
         folder.record.get_mut().cluster = Some(cluster);
         *folder.label.get_mut() = folder.own.label().cloned();
         folder.place(Part::Extents).map_or(Ok(()), |place| extents::check_cluster(&place.dir, cluster))?;

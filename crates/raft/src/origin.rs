@@ -73,6 +73,11 @@ impl Birth {
         checksum(self.handle.as_deref().unwrap_or(&time))
     }
 
+    /// Whether the file system gives anything that tells a copy.
+    pub fn is_known(&self) -> bool {
+        self.time.is_some() || self.handle.is_some()
+    }
+
     /// Whether both may be of one file. A copy has neither the time nor the handle, so one is enough. Where the file
     /// system gives neither, nothing tells a copy.
     pub fn may_be(&self, other: &Self) -> bool {

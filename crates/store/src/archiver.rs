@@ -109,7 +109,7 @@ impl Archiver {
                         &info,
                         &contents,
                         (descent.as_deref(), model_pins.as_ref(), pin_changes),
-                        now,
+                        (now, order.is_checked),
                     )
                     .await?;
                 let is_removed = match descent.filter(|it| order.is_checked && it.copy_of.is_none()) {

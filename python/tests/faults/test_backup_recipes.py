@@ -56,11 +56,12 @@ def test_an_absent_disk_replaces_no_backup(make_cluster):
         host.stop(signal.SIGTERM)
     assert run_recipe(cluster, "Taking a backup") == ""
     backups = {path: path.read_bytes() for path in cluster.folder.glob("trainer-*/backup.tar")}
-    for host, part in zip(cluster.hosts, ["", "extents", "catalog"], strict=True):
+    for failures, (host, part) in enumerate(zip(cluster.hosts, ["", "extents", "catalog"], strict=True), 1):
+        (cluster.hosts[-1].folder / "later").touch()
         (host.folder / part).rename(host.folder.with_suffix(".absent"))
         (host.folder / part).mkdir()
-    assert run_recipe(cluster, "Taking a backup").count("NO BACKUP") == len(backups) == 3
-    assert all(path.read_bytes() == before for path, before in backups.items())
+        assert run_recipe(cluster, "Taking a backup").count("NO BACKUP") == failures
+    assert len(backups) == 3 and all(path.read_bytes() == before for path, before in backups.items())
 
 
 def test_a_voter_without_a_store_has_a_backup(make_cluster):

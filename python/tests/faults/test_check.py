@@ -19,7 +19,7 @@ def test_it_fails_while_a_voter_runs_without_its_raft(make_cluster):
     until(is_named, "the status to name the voter")
 
 
-def test_a_version_is_not_called_readable_once_both_its_stores_are_dead(make_cluster):
+def test_a_version_is_unreadable_once_both_its_stores_are_dead_and_unknown_while_one_starts(make_cluster):
     cluster = make_cluster(["catalog", "store", "store"]).up()
     publish(cluster.connect(), "m", 1)
     for host in cluster.of("store"):
@@ -31,6 +31,13 @@ def test_a_version_is_not_called_readable_once_both_its_stores_are_dead(make_clu
         return health == "unreadable"
 
     until(is_unreadable, "the version to be called unreadable")
+    slow = cluster.of("store")[0]
+    slow.start()
+    until(lambda: slow.run("ss --no-header --listening --tcp"), "the store to listen")
+    # As if it had a folder that takes long to read.
+    slow.node.send_signal(signal.SIGSTOP)
+    until(lambda: "listens" in str(cluster.status().get("problems")), "the store to be seen starting")
+    assert cluster.status()["health"] == "unknown"
 
 
 def test_it_exits_with_5_without_a_quorum(make_cluster):

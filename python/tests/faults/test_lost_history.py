@@ -1,5 +1,6 @@
 """Limits of the fault model: commits of which no node within reach has any trace."""
 
+import re
 import shutil
 import signal
 
@@ -7,7 +8,7 @@ import pytest
 
 import reshard
 
-from .rig import PATIENCE, Remote, publish, until
+from .rig import HERE, PATIENCE, Remote, publish, shell, until
 from .test_full_restores import back_up, restore, unpack
 
 
@@ -73,17 +74,31 @@ def test_a_restore_onto_new_disks_leaps_but_stays_below_a_far_number_that_a_writ
     assert 10**12 < publish(cluster.connect(), "m", 8) < number
 
 
-def test_copies_of_every_node_pass_for_the_originals_without_times_of_birth_or_handles(make_cluster):
+@pytest.mark.parametrize("is_marked", [False, True])
+def test_without_times_of_birth_or_handles_only_the_recipes_marks_tell_a_copy(make_cluster, is_marked):
     cluster = make_cluster(["voter", "store"]).up()
     assert publish(cluster.connect(), "m", 7) == 1
     back_up(cluster)
     assert publish(cluster.up().connect(), "m", 8) == 2
     unpack(cluster)
-    calls = "statx,name_to_handle_at"
+    calls, guide = "statx,name_to_handle_at", (HERE.parents[2] / "docs/operations/backups.md").read_text()
+    for host in cluster.hosts if is_marked else ():
+        mark = re.search("^mark='cd reshard && (.*)'$", guide, re.M)[1].replace("/var/lib", "..")
+        shell(f"cd {host.folder}; {mark}; tar -xf ../packed.tar; rm ../packed.tar")
     for host in cluster.hosts:
         host.enter += ["strace", "-f", "--seccomp-bpf", "-o", host.folder.with_suffix(".trace")]
         host.enter += [f"--trace={calls}", f"--inject={calls}:error=ENOSYS"]
         host.start()
+    if is_marked:
+        for host in cluster.hosts:
+            host.await_waiting("is a copy")
+            host.format("--restored")
+            assert not list(host.folder.glob("**/*.copy.label"))
+        until(
+            lambda: "its folder is a copy" in cluster.hosts[0].log.read_text(), "the voter to refuse its log"
+        )
+        assert "gives no times of birth" in cluster.hosts[0].log.read_text() and not cluster.status()
+        return
     until(cluster.status, "the copies to answer")
     store = cluster.connect()
     assert store.latest("m", timeout=PATIENCE) == 1

@@ -16,8 +16,9 @@ from .rig import PATIENCE, publish, until
 class Job:
     """Two stores, with five saved versions, of which the first has left their caches."""
 
-    def __init__(self, make_cluster, *flags, durability="disk") -> None:
-        self.cluster = make_cluster(["catalog", "store", "store"], flags, slow_disks=True).up()
+    def __init__(self, make_cluster, *flags, durability="disk", spares=0) -> None:
+        self.cluster = make_cluster(["catalog"] + ["store"] * (2 + spares), flags, slow_disks=True)
+        self.cluster.up(self.cluster.hosts[:3])
         self.stores, self.store = self.cluster.of("store"), self.cluster.connect()
         self.store.configure("m", durability=durability)
         self.weights = np.random.default_rng(0).integers(0, 255, 2 << 20, np.uint8)
@@ -208,3 +209,15 @@ def test_a_version_isnt_lost_while_a_store_that_repair_has_replaced_is_away(make
         store.get("m", "w", 1, timeout=10)
     away.start()
     assert (store.get("m", "w", 1, timeout=PATIENCE) == 7).all()
+
+
+def test_a_drain_mends_unread_damage_in_the_copies_that_it_leaves(make_cluster):
+    job = Job(make_cluster, spares=1)
+    job.spoil_bases(1)
+    kept, drained, spare = job.stores
+    job.cluster.up([spare])
+    assert job.cluster.cli("drain", drained.address, timeout=PATIENCE).returncode == 0
+    for host in job.stores:
+        host.stop()
+    kept.start()
+    assert (job.store.get("m", "w", timeout=PATIENCE) == job.weights).all()

@@ -65,7 +65,7 @@ def isolated(test):
             environment["PATH"] = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
             ran = subprocess.run([*unshare, *shell, sys.executable, "-uc", call], cwd=folder, env=environment)
             for log in sorted(Path(folder).glob("*.log")) if ran.returncode else []:
-                print(f"--- {log.name}", *log.read_text().splitlines()[-15:], sep="\n")
+                print(f"--- {log.name}", *log.read_text().splitlines()[-40:], sep="\n")
             errors = [it.read_text() for it in Path(folder).glob("error.txt")]
         assert ran.returncode == 0, errors
 
@@ -78,6 +78,9 @@ def inside(test):
         test.__wrapped__()
     except Exception as error:
         error_file.write_text(repr(error))
+        subprocess.run(
+            "ps -eo pid,ppid,stat,netns,etimes,args; head -n 2 /proc/net/stat/arp_cache", shell=True
+        )
         raise
     # The namespace's end stops what the test has started, sooner than their own handlers would.
     os._exit(0)

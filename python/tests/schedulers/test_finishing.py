@@ -5,6 +5,7 @@ import json
 import os
 import re
 import secrets
+import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -38,7 +39,10 @@ def test_a_trainer_that_outlives_its_job_saves_nothing_more():
         run("reshard", "job", "resume")
         writer, other = store.writer(MODEL, shards), store.writer("other", shards)
         store.pin(MODEL, writer.publish().wait(), "best")
+        with store.writer("unnamed", shards) as unnamed:
+            unnamed.publish(pin="checkpoint").wait()
         run("reshard", "job", "finish")
+        assert (s3.versions("unnamed"), s3.versions("other")) == ([1], [])
         other.publish().wait()
         store.configure("other", archive=s3.ARCHIVE)
         for change in [
@@ -128,6 +132,17 @@ def running_jobs():
     return set(run("squeue", "--noheader", "--states=RUNNING", "--format=%i").split())
 
 
+def copy_nodes_logs():
+    """The job's own log goes through its first host. A test that fails prints these files."""
+    Path("bin").mkdir()
+    Path("bin/reshard").write_text(f"""#!/bin/bash
+        [[ "$1 $2" != 'job node' ]] || exec 2> >(trap '' TERM; exec tee -ap {os.getcwd()}/$HOSTNAME.log >&2)
+        exec {shutil.which("reshard")} "$@"
+        """)
+    Path("bin/reshard").chmod(0o755)
+    os.environ["PATH"] = f"{os.getcwd()}/bin:{os.environ['PATH']}"
+
+
 def call_down(hosts):
     run("scontrol", "update", f"nodename={hosts}", "state=down", "reason=silent")
 
@@ -136,6 +151,7 @@ def call_down(hosts):
 @isolated
 def test_a_job_is_archived_and_cancelled_if_its_first_host_is_lost_but_not_if_only_slurm_says_so():
     slurm = Slurm(12)
+    copy_nodes_logs()
     hosts, archives = slurm.hosts, [f"{s3.ARCHIVE}{it}" for it in range(3)]
     archive_only_the_last(GATEWAY)
     script = f"""{CLIENT} publish 1; touch published$SLURM_JOB_ID; until [[ -e go ]]; do sleep 0.1; done

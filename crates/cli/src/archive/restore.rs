@@ -4,10 +4,13 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use reshard_archive::{Archive, Choice, Contents, Entry, Restore};
-use reshard_base::{Context, Error, Result};
+use reshard_base::{Context, Error, Result, random_u64};
 use reshard_client::{ExtentSource, PublishOptions, Selector};
 use reshard_hf::preflight;
-use reshard_wire::message::ArchiveDescent;
+use reshard_wire::{
+    ArchiveSettings, ArchiveStatus,
+    message::{ArchiveDescent, ArchiveOrigin},
+};
 use serde_json::json;
 
 use crate::{client::Client, output, runtime};
@@ -50,11 +53,22 @@ pub async fn restore(
     let listing = Archive::open(&archive)?.list(Some(&model)).await?;
     let Restore { entry, descent, .. } = listing.restore(&model, &choice).await?;
     // Another model has series of its own.
-    let descent = match target.as_ref().is_none_or(|target| *target == model) {
-        true => ArchiveDescent { keeps_job: true, ..descent },
-        false => ArchiveDescent::default(),
-    };
-    publish((entry, descent), &target.unwrap_or(model), pin, &client).await.map(drop)
+    if let Some(target) = target.filter(|target| *target != model) {
+        return publish((entry, ArchiveDescent::default()), &target, pin, &client).await.map(drop);
+    }
+    let (store, url) = (client.connect().await?, ArchiveSettings::parse_url(&archive)?);
+    let archives_there = |it: &ArchiveStatus| it.model == model && it.settings.url == url && !it.is_stopped;
+    let mut descent = ArchiveDescent { keeps_job: true, ..descent };
+    // The catalog takes a model's first version for the one that its origin names, which supersedes nothing. A rollback is a
+    // new version, so it gets an origin of its own, as if it came from a series that has been deleted.
+    if !descent.was_newest
+        && store.latest(&model, client.timeout()).await?.is_none()
+        && store.status(client.timeout()).await?.archives.iter().any(archives_there)
+    {
+        let origin = ArchiveOrigin { series: random_u64(), number: entry.manifest.version };
+        (descent.origin, descent.copy_of) = (Some(origin), None);
+    }
+    publish((entry, descent), &model, pin, &client).await.map(drop)
 }
 
 /// Publishes an archived version, and returns its new number.

@@ -5,17 +5,23 @@ use std::{
     time::Duration,
 };
 
+use futures::future::join_all;
 use reshard_base::{Error, ErrorKind, NodeId, Result};
 use reshard_client::{Store, Url};
 use reshard_wire::{
-    ClusterStatus, ParkedStatus, UnsavedStatus, limits::MAX_CATALOG_BYTES, list_ranks, risk_of_few_voters,
+    ClusterStatus, NodeStatus, ParkedStatus, UnsavedStatus, limits::MAX_CATALOG_BYTES, list_ranks,
+    risk_of_few_voters,
 };
 use serde::Serialize;
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    net::TcpStream,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::{client::Client, init::FewVoters, output};
 
+const CONNECTS_WITHIN: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
@@ -58,7 +64,9 @@ pub async fn status(args: StatusArgs) -> Result<()> {
         ErrorKind::Timeout if is_checked => Error::unavailable(error.message),
         _ => error,
     })?;
-    let (health, problems) = (status.health(), status.problems());
+    let starting = starting_stores(&status).await;
+    let health = if starting.is_empty() { status.health() } else { "unknown" };
+    let problems = [starting, status.problems()].concat();
     let mut json = json!(status);
     json["health"] = json!(health);
     json["problems"] = json!(problems);
@@ -121,6 +129,23 @@ pub async fn once_saved(
         }
     }
     Ok((status, Ok(())))
+}
+
+/// A store reports only once it has read its folder, which can take hours, but it listens from the start. Operators remove the
+/// versions that are called unreadable, so this looks for such stores before that word is said.
+async fn starting_stores(status: &ClusterStatus) -> Vec<String> {
+    let is_silent = |store: &&NodeStatus| {
+        store.store && !status.nodes.iter().any(|it| it.alive && it.address == store.address)
+    };
+    let look = async |NodeStatus { id, address, .. }: &NodeStatus| {
+        timeout(CONNECTS_WITHIN, TcpStream::connect(address)).await.ok()?.ok()?;
+        Some(format!(
+            "store {id} at {address} listens but has yet to report, so it may have the missing copies; remove nothing \
+             until it is up, or see its log"
+        ))
+    };
+    let silent = status.nodes.iter().filter(|_| status.extents_with_no_copy > 0).filter(is_silent);
+    join_all(silent.map(look)).await.into_iter().flatten().collect()
 }
 
 fn with_id(item: &impl Serialize, id: NodeId) -> Value {

@@ -7,7 +7,7 @@ use futures::future::{join, join_all, try_join_all};
 use reshard_archive::{Archive, Entry, Listing, Restore, Resumption};
 use reshard_base::{Context, Error, ErrorKind, Result};
 use reshard_client::{ArchiveOptions, Selector, Store};
-use reshard_wire::ClusterStatus;
+use reshard_wire::{ClusterStatus, ModelSummary};
 use tokio::time::{Instant, sleep};
 
 use crate::{archive, client::Client, output};
@@ -214,6 +214,16 @@ pub async fn finish(FinishArgs { archive, mut models, keep_open, client }: Finis
         }
     }
     let store = store?;
+    if !keep_open && !url.is_empty() {
+        // A pin says that a version must last, whether or not the job has named its model.
+        let is_at_stake = |it: &ModelSummary| {
+            it.archive.is_none()
+                && !models.contains(&it.name)
+                && it.versions.iter().any(|it| !it.pins.is_empty())
+        };
+        let pinned = Vec::from_iter(store.models(left()).await?.into_iter().filter(is_at_stake));
+        models.extend(pinned.into_iter().map(|it| it.name));
+    }
     let archives = store.status(left()).await?.archives;
     let set_again = async |model: &String| match archives
         .iter()

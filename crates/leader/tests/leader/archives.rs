@@ -389,6 +389,18 @@ fn an_archive_that_has_failed_for_a_minute_is_a_problem_but_no_obstacle_to_a_res
 }
 
 #[test]
+fn a_parked_commit_is_not_given_up_while_a_store_is_down() {
+    let mut rig = Rig::with_group(1);
+    rig.catalog.force(Era { number: 1, forced_at_us: 0 }, [Command::Commit(crate::catalog::commit(1, 0))]);
+    rig.change_leader();
+    for (stores, is_advised) in [(&[3][..], false), (&[1, 2, 3], true)] {
+        rig.pass(30, &Vec::from_iter(stores.iter().map(|it| report(*it, false))));
+        let problem = rig.status().problems().into_iter().find(|it| it.contains("parked")).unwrap();
+        assert_eq!(problem.contains("reshard discard"), is_advised);
+    }
+}
+
+#[test]
 fn a_url_has_no_secret_and_only_its_own_team_sees_it() {
     let mut rig = Rig::archiving(1, 1);
     for url in

@@ -111,7 +111,7 @@ fn a_check_from_before_a_copy_moved_away_and_back_frees_nothing() {
         rig.send(CatalogRequest::Change { request: (10 + to).into(), change });
         rig.send(drain(from));
         rig.pass(1, &everyone_has_it());
-        rig.answer(to, Ok(()));
+        [to, 2].into_iter().for_each(|store| rig.answer(store, Ok(())));
     }
     assert_eq!(orders(&mut rig, 10, &everyone_has_it()), []);
     assert_eq!(rig.asked_stores(), [1, 2]);
@@ -164,7 +164,7 @@ fn a_drain_that_makes_no_headway_is_overdue() {
     assert_eq!(status(&mut rig).problems(), [""; 0]);
     rig.pass(10, &beats);
     assert_eq!(status(&mut rig).problems(), ["repair is overdue: 1 extents have waited for over 60 s"]);
-    rig.answer(3, Ok(()));
+    [3, 2].into_iter().for_each(|store| rig.answer(store, Ok(())));
     rig.pass(2, &everyone_has_it());
     assert_eq!(status(&mut rig).problems(), [""; 0]);
 }

@@ -112,6 +112,9 @@ fn a_drained_store_gives_its_copies_away() {
     });
     rig.pass(2, &[report(1, true), report(2, true), report(3, false)]);
     rig.answer(3, Ok(()));
+    assert_holders(&rig, [1, 2]);
+    // The copy that stays is read back first.
+    rig.answer(1, Ok(()));
     assert_holders(&rig, [1, 3]);
 }
 

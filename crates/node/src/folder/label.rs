@@ -44,6 +44,11 @@ impl Part {
         }
     }
 
+    /// The backup recipe adds this file to its archives, since not every file system can tell a copy.
+    fn mark_of_a_copy(self, dir: &OpenDir) -> PathBuf {
+        dir.path().join(format!("{}.copy.label", self.word()))
+    }
+
     /// Links may put two parts in one folder, so each has its own names.
     fn files(self, dir: &OpenDir) -> [PathBuf; 2] {
         [1, 2].map(|copy| dir.path().join(format!("{}.{copy}.label", self.word())))
@@ -116,6 +121,7 @@ impl Label {
                 return Err(error).context(|| format!("cannot read the label in {:?}", dir.name()));
             }
         };
+        let is_copy = is_copy || part.mark_of_a_copy(dir).exists();
         Ok(Some(Found { label, is_copy, is_whole }))
     }
 
@@ -129,14 +135,13 @@ impl Label {
         let is_stored = || Self::read(dir, part).is_ok_and(|it| it.is_some_and(|found| found.label == *self));
         let written = match failure {
             Some(error) if !(is_damaged_metadata(&error) && is_stored()) => Err(error),
-            _ => dir.sync(),
+            _ => remove_present([part.mark_of_a_copy(dir)]).and_then(|()| dir.sync()),
         };
         written.map_err(Error::from).context(|| format!("cannot write the label in {:?}", dir.name()))
     }
 
     pub fn remove(dir: &OpenDir, part: Part) -> Result<()> {
-        let mut present = part.files(dir).into_iter().filter(|path| path.exists());
-        present.try_for_each(std::fs::remove_file).context(|| format!("cannot write in {:?}", dir.name()))
+        remove_present(part.files(dir)).context(|| format!("cannot write in {:?}", dir.name()))
     }
 
     fn write_file(&self, path: &Path) -> io::Result<()> {
@@ -147,6 +152,10 @@ impl Label {
         file.set_len(line.len() as u64)?;
         file.sync_all()
     }
+}
+
+fn remove_present(paths: impl IntoIterator<Item = PathBuf>) -> io::Result<()> {
+    paths.into_iter().filter(|path| path.exists()).try_for_each(std::fs::remove_file)
 }
 
 /// A wrong bit in an inode can turn a file into a pipe, and opening a pipe would wait for ever.

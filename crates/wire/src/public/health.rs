@@ -63,9 +63,13 @@ impl ClusterStatus {
         problems.extend(
             unreadable.map(|(model, number)| format!("version {number} of model {model:?} can't be read")),
         );
+        let advice = match self.nodes.iter().any(|it| it.store && !it.alive) {
+            true => "a store that is down may have it",
+            false => "`reshard discard` removes it",
+        };
         let lost = self.parked.iter().filter(|parked| parked.is_lost).take(MAX_NAMED_VERSIONS);
         problems.extend(lost.map(|crate::ParkedStatus { model, publish, .. }| {
-            format!("parked commit {publish} of model {model:?} can't be read; `reshard discard` removes it")
+            format!("parked commit {publish} of model {model:?} can't be read; {advice}")
         }));
         if self.extents_unreported > 0 {
             let (count, all) = (self.extents_unreported, self.extents);

@@ -363,6 +363,46 @@ async fn archive_where_conditions_get(refusal: Fault) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_manifest_that_a_server_without_conditions_takes_late_undoes_no_push() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let (rig, bucket) = (archiving(&[BOTH, STORE], 1, &[]).await, bucket());
+    let mut trainer = Trainer::launch(&rig, 0).await;
+    for version in 1..=2 {
+        trainer.run_to(version).await;
+        wait(&rig, version).await;
+    }
+    let key = bucket.list("versions").await.unwrap().pop().unwrap().key;
+    let first = bucket.get(&key).await.unwrap();
+    for base in bucket.list("objects").await.unwrap().iter().filter(|it| it.size > BYTES) {
+        bucket.delete(&base.key).await.unwrap();
+    }
+    run(&rig, &["archive", "push", MODEL]).ok();
+    bucket.put(&key, first).await.unwrap();
+    restore(&rig, &["--as", "copy"]).ok();
+    check_fetch(&rig.store, "copy", Selector::Latest, &cut(&model(2), &[])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_older_version_that_a_new_cluster_restores_rolls_the_archive_back_only_if_it_archives_there() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let first = archiving(&[BOTH, STORE], 1, &[]).await;
+    for seed in 1..=2 {
+        wait(&first, first.publish(&weights(seed)).await.unwrap()).await;
+    }
+    for (is_set_first, newest) in [(false, 2), (true, 1)] {
+        let rig = Rig::launch(&[BOTH, STORE], &[]).await;
+        let configure = || _ = run(&rig, &["configure", MODEL, "--archive", URL]).ok();
+        is_set_first.then(configure);
+        let id = listed(&rig, "id")[0].as_str().unwrap().to_owned();
+        restore(&rig, &["--id", &id]).ok();
+        configure();
+        run(&rig, &["archive", "push", MODEL]).ok();
+        restore(&rig, &["--as", "copy"]).ok();
+        check_fetch(&rig.store, "copy", Selector::Latest, &cut(&weights(newest), &[])).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_other_failure_takes_a_manifests_condition_away() {
     let Some(s3) = S3Server::for_this_test() else { return };
     let rig = archiving(&[BOTH, STORE], 1, &[]).await;
