@@ -29,7 +29,8 @@ class Claims:
         self._unmade = Token(draw_launch())
         self._made: dict[str, Token] = {}
         self._found: dict[str, int] = {}
-        self._loaded_under: dict[str, Token] = {}
+        #: By model and checkpoint, the looks that the trainer's state may rest on.
+        self._loaded_under: dict[str, dict[int | str | None, Token]] = {}
         #: The claim under which a reader last went to another process, which can't report its load.
         self._lent_under: dict[str, Token] = {}
         #: By model, a token of this store, and that of the rank by which their group has opened.
@@ -49,8 +50,9 @@ class Claims:
 
     def for_a_save(self, model: str, after: int | None) -> Claim:
         own, found = self.own(model), self._found.get(model, 0)
-        is_late = self._loaded_under.get(model, own) != own
-        has_loaded = own in (self._loaded_under.get(model), self._lent_under.get(model))
+        looks = self._loaded_under.get(model, {}).values()
+        is_late = any(it != own for it in looks)
+        has_loaded = own in (*looks, self._lent_under.get(model))
         known = found if has_loaded or after == found else 0
         carried, shared = self._shared.get(model, (None, own))
         token, is_made = (shared, True) if carried == own else (own, model in self._made)
@@ -70,6 +72,11 @@ class Claims:
     def note_lent_reader(self, model: str) -> None:
         self._lent_under[model] = self.own(model)
 
-    def note_load(self, model: str, under: Token) -> None:
-        """Finding no checkpoint counts too, since the trainer then starts afresh."""
-        self._loaded_under[model] = under
+    def note_load(self, model: str, checkpoint: int | str | None, under: Token) -> None:
+        self._loaded_under[model] = {checkpoint: under}
+
+    def note_miss(self, model: str, checkpoint: int | str | None, under: Token) -> None:
+        """The trainer may start afresh. That says nothing of a look at another checkpoint."""
+        is_empty = checkpoint is None or (model in self._made and not self._found.get(model))
+        earlier = {} if is_empty else self._loaded_under.get(model, {})
+        self._loaded_under[model] = earlier | {checkpoint: under}

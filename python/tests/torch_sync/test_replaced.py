@@ -7,6 +7,7 @@ import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
+from known import known_bug
 from trainers import WAYS, Race, resume, save
 
 import reshard
@@ -191,3 +192,24 @@ def test_a_fresh_start_on_a_removed_model_needs_no_load(store, other, model, rem
     for call in [store.remove_model, store.claim][:: 1 if removes_first else -1]:
         call(model)
     assert saves(store, model, 1)
+
+
+@pytest.mark.parametrize("had_one", [False, True])
+def test_missing_another_checkpoint_does_not_make_up_for_a_late_claim(store, other, model, had_one):
+    start(other, model)
+    assert not had_one or saves(other, model, 10)
+    resume(CheckpointReader(store, model, "last"))
+    assert saves(other, model, 20)
+    store.claim(model)
+    assert not CheckpointReader(store, model, "best").exists()
+    with pytest.raises(reshard.InvalidArgument, match="only after its last load"):
+        save(CheckpointWriter(store, model), 11)
+    assert resume(CheckpointReader(store, model, "last")) == 20
+    assert saves(store, model, 21)
+
+
+@known_bug("resumed-run-without-a-claim-loses-its-steps", AssertionError, "its steps are lost")
+def test_a_run_without_claims_goes_on_from_its_newest_checkpoint(store, other, model):
+    assert saves(other, model, 1)
+    assert resume(CheckpointReader(store, model, "last")) == 1
+    assert saves(store, model, 2), "its steps are lost"

@@ -6,6 +6,7 @@ call has come further than it could have unseen, and refuses it.
 
 from __future__ import annotations
 
+import copy
 import functools
 import os
 import sys
@@ -17,6 +18,7 @@ from typing import Any, NamedTuple, TypeVar
 
 import torch
 import torch.distributed as dist
+from torch.distributed.checkpoint.metadata import Metadata
 from torch.distributed.checkpoint.utils import _DistWrapper
 from torch.futures import Future
 
@@ -99,6 +101,28 @@ def meet_before_each_step(driver: FrameType, team: Team, name: str, timeout: flo
 
     for collective in _COLLECTIVES:
         setattr(ranks, collective, functools.partial(after_meeting, getattr(ranks, collective)))
+
+
+def planned_metadata(frame: FrameType) -> Metadata:
+    """What the planner has just made, for the coordinator. No hook is given it before the data is written."""
+    drivers = (it for it, _ in traceback.walk_stack(frame) if it.f_code.co_name in _DRIVERS)
+    metadata = next((it.f_locals.get("global_metadata") for it in drivers), None)
+    if not isinstance(metadata, Metadata):
+        raise unknown_torch("the planner's metadata wasn't found, so it can't be saved")
+    return metadata
+
+
+def label_result(driver: FrameType, storage_data: Callable[[], object]) -> None:
+    """Have this save return a `Metadata` of its own, since a planner that caches gives all saves the same."""
+    ranks = driver.f_locals["distW"]
+    write = ranks.all_reduce
+
+    def labelled(*arguments: Any, **keywords: Any) -> Metadata:
+        metadata: Metadata = copy.copy(write(*arguments, **keywords))
+        metadata.storage_data = storage_data()
+        return metadata
+
+    ranks.all_reduce = labelled
 
 
 def has_saving_process() -> bool:

@@ -9,13 +9,15 @@ from __future__ import annotations
 import dataclasses
 import io
 import json
+import pickle
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import torch
 from torch.distributed._functional_collectives import AsyncCollectiveTensor
 from torch.distributed.checkpoint import metadata as dcp
+from torch.distributed.checkpoint.default_planner import DefaultSavePlanner
 from torch.distributed.checkpoint.planner import SavePlan, SavePlanner, TensorWriteData
 
 from reshard import Error, Held, InvalidArgument, Shard, TensorInfo
@@ -23,7 +25,9 @@ from reshard._dtypes import FRAMEWORK_NAMES
 from reshard._torch.device.devices import make_ready
 from reshard._torch.device.mirrors import Mirrors
 from reshard._torch.tensors.dtypes import dtype_of
-from reshard._torch.tensors.values import is_packed, is_wrapper, values_of
+from reshard._torch.tensors.values import is_packed, is_wrapper, storages, values_of
+
+from .strided import with_true_box
 
 #: No item's own name may start with this.
 RESERVED_PREFIX = ".dcp/"
@@ -35,6 +39,10 @@ PATHS_PREFIX = ".dcp/paths/"
 PICKLED_PREFIX = ".dcp/pickled/"
 #: Before a rank's number: JSON with a `_PickledBox` for each such box.
 BOXES_PREFIX = ".dcp/boxes/"
+#: A pickle of the attributes that a planner has given the metadata, other than those paths.
+PLANNERS_OWN = f"{PICKLED_PREFIX}metadata"
+#: The attributes of the metadata that are a back end's to fill.
+_OF_THE_STORAGE = ("state_dict_metadata", "storage_data", "storage_meta", "version")
 
 _STORED_DTYPES = {getattr(torch, name) for name in FRAMEWORK_NAMES.values()}
 
@@ -49,9 +57,12 @@ class _PickledBox(NamedTuple):
 
 def to_shards(plan: SavePlan, planner: SavePlanner, rank: int) -> list[Shard]:
     """One shard in host memory for each item, and then those that describe this rank's items."""
-    shards, boxes = [], []
+    shards, boxes, state = [], [], state_of(planner)
+    tensors = (it for it in state.values() if isinstance(it, torch.Tensor))
+    # Any other planner may convert each item in one buffer.
+    lasting = None if type(planner) is DefaultSavePlanner else set().union(*map(storages, tensors))
     for item in plan.items:
-        name, data, form = item.index.fqn, planner.resolve_data(item), item.tensor_data
+        name, data, form = item.index.fqn, planner.resolve_data(item), with_true_box(item, state)
         if name.startswith(RESERVED_PREFIX):
             raise InvalidArgument(f"{name!r} starts with {RESERVED_PREFIX!r}, which is reserved; rename it")
         if isinstance(data, io.BytesIO):
@@ -60,6 +71,9 @@ def to_shards(plan: SavePlan, planner: SavePlanner, rank: int) -> list[Shard]:
         assert form is not None
         values = _plain_values(name, data)
         if values is not None:
+            if lasting is not None and not storages(values) <= lasting:
+                make_ready([values])
+                values = values.to("cpu", copy=True)
             shards.append(Shard(name, values, form.chunk.offsets, form.size))
             continue
         box = _describe(name, data, form)
@@ -67,13 +81,31 @@ def to_shards(plan: SavePlan, planner: SavePlanner, rank: int) -> list[Shard]:
         with naming(name, "be pickled"):
             shards.append(_bytes_shard(_stored_name(box, rank), pickled(data)))
 
-    known = plan.planner_data if isinstance(plan.planner_data, dict) else {}
-    firsts = (item.index.fqn for item in plan.items if not any(item.index.offset or ()))
-    paths = {name: known[name] for name in firsts if known.get(name, (name,)) != (name,)}
-    for prefix, notes in ((PATHS_PREFIX, paths), (BOXES_PREFIX, boxes)):
-        if notes:
-            shards.append(_bytes_shard(f"{prefix}{rank}", json.dumps(notes).encode()))
+    if boxes:
+        shards.append(_bytes_shard(f"{BOXES_PREFIX}{rank}", json.dumps(boxes).encode()))
     return _on_host(shards)
+
+
+def state_of(planner: object) -> dict[str, Any]:
+    """The flattened state dict, which torch's planners and their heirs keep."""
+    return state if isinstance(state := getattr(planner, "state_dict", None), dict) else {}
+
+
+def planners_notes(metadata: dcp.Metadata, rank: int) -> list[Shard]:
+    """What a planner has put in the metadata. A flat state dict under the default planner needs none."""
+    own = {key: it for key, it in vars(metadata).items() if key not in _OF_THE_STORAGE}
+    data, names, shards = own.pop("planner_data"), metadata.state_dict_metadata, []
+    if type(data) is dict and names.keys() <= data.keys() and all(map(_is_path, data, data.values())):
+        if paths := {name: it for name, it in data.items() if it != (name,) or name not in names}:
+            shards.append(_bytes_shard(f"{PATHS_PREFIX}{rank}", json.dumps(paths).encode()))
+    elif data is not None:
+        own["planner_data"] = data
+    if own:
+        try:
+            shards.append(_bytes_shard(PLANNERS_OWN, pickle.dumps(own)))
+        except Exception as error:  # Pickling raises whatever the value's own code does.
+            raise InvalidArgument(f"the planner's {sorted(own)} can't be pickled: {error!r}") from error
+    return shards
 
 
 def read_metadata(held: Held, timeout: float | None) -> dcp.Metadata:
@@ -81,7 +113,7 @@ def read_metadata(held: Held, timeout: float | None) -> dcp.Metadata:
     items: dict[str, dcp.STORAGE_TYPES] = {}
     notes = []
     for name, tensor in held.info.tensors.items():
-        if name.startswith((PATHS_PREFIX, BOXES_PREFIX)):
+        if name.startswith((PATHS_PREFIX, BOXES_PREFIX)) or name == PLANNERS_OWN:
             notes.append(room_for(tensor))
         elif name.startswith(BYTES_PREFIX):
             items[name.removeprefix(BYTES_PREFIX)] = dcp.BytesStorageMetadata()
@@ -91,8 +123,11 @@ def read_metadata(held: Held, timeout: float | None) -> dcp.Metadata:
             items[name] = _tensor_metadata(dtype_of(tensor), tensor.shape, [whole])
     held.read(notes, timeout=timeout)
 
-    paths, boxed = {}, {}
+    paths, boxed, own = {}, {}, {}
     for shard in notes:
+        if shard.name == PLANNERS_OWN:
+            own = pickle.loads(bytes_of(shard))
+            continue
         note = json.loads(bytes_of(shard))
         if shard.name.startswith(PATHS_PREFIX):
             paths.update({name: tuple(path) for name, path in note.items()})
@@ -103,7 +138,9 @@ def read_metadata(held: Held, timeout: float | None) -> dcp.Metadata:
             if all(box.size):
                 boxed[box.name].chunks.append(_chunk(box.offset, box.size))
     items.update(boxed)
-    return dcp.Metadata(items, planner_data={name: paths.get(name, (name,)) for name in items})
+    metadata = dcp.Metadata(items, planner_data={name: (name,) for name in items} | paths)
+    vars(metadata).update(own)
+    return metadata
 
 
 def pickled_name(name: str, offset: Sequence[int]) -> str:
@@ -148,6 +185,10 @@ def naming(name: str, action: str) -> Iterator[None]:
         raise InvalidArgument(
             f"{name!r} can't {action} ({error!r}); put plain tensors in the state dict instead"
         ) from error
+
+
+def _is_path(name: object, path: object) -> bool:
+    return type(name) is str and type(path) is tuple and all(type(it) in (str, int) for it in path)
 
 
 def _plain_values(name: str, tensor: torch.Tensor) -> torch.Tensor | None:

@@ -29,6 +29,7 @@ from reshard._torch.tensors.values import assign, is_direct, storages
 from . import items, pairing
 from .calls import done, entrance_at, had_an_entrance, team_beginning_in, unknown_torch
 from .link import Link
+from .strided import with_true_boxes
 from .writer import CheckpointWriter
 
 #: Loads are counted across models, since a run may fall back on another's checkpoint.
@@ -182,6 +183,7 @@ class CheckpointReader(StorageReader):
         ):
             if version != held.version:
                 self._check_same_items(held, chosen)
+            plan = with_true_boxes(plan, items.state_of(planner), metadata)
             # Only this planner is known to hand out the same tensors when it is asked twice.
             if type(planner) is DefaultLoadPlanner:
                 self._check_targets(plan, planner, metadata)
@@ -196,7 +198,7 @@ class CheckpointReader(StorageReader):
                 pairs = zip(plan.items, rooms, strict=True)
                 filled = ((it.dest_index.fqn, self._load(it, room, staged, planner)) for it, room in pairs)
                 _refuse_aliases(filled, list(filter(is_foreign, _planned_tensors(plan, planner))))
-        self._link.claims.note_load(self._name, self._claim)
+        self._link.claims.note_load(self._name, self._wanted, self._claim)
         self.version = version
         return done(None)
 
@@ -206,7 +208,7 @@ class CheckpointReader(StorageReader):
             return store._hold(self._name, selector(self._wanted), "hour", self._timeout)
         except NotFound:
             if self._wanted is not None or not store.versions(self._name, timeout=self._timeout):
-                self._link.claims.note_load(self._name, self._claim)
+                self._link.claims.note_miss(self._name, self._wanted, self._claim)
                 raise
         # The latest was removed, and a run should resume from the one before it.
         return store._hold(self._name, selector(None, after=0), "hour", seconds(self._timeout, ASK_TIMEOUT))
@@ -294,10 +296,8 @@ def _refuse_aliases(filled: Iterator[tuple[str, torch.Tensor | None]], planned: 
 
 
 def _planned_tensors(plan: LoadPlan, planner: LoadPlanner) -> list[torch.Tensor]:
-    """Those that the plan fills of a planner's `state_dict`, which torch's planners and their heirs keep."""
-    state = getattr(planner, "state_dict", None)
-    names = {item.dest_index.fqn for item in plan.items}
-    found = [state.get(it) for it in names] if isinstance(state, dict) else []
+    """Those that the plan fills of a planner's state dict."""
+    found = map(items.state_of(planner).get, {item.dest_index.fqn for item in plan.items})
     return [getattr(it, "_local_tensor", it) for it in found if isinstance(it, torch.Tensor)]
 
 

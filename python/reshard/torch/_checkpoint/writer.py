@@ -7,6 +7,7 @@ import json
 import os
 import sys
 import threading
+from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -23,8 +24,17 @@ from reshard._torch.ranks.team import Team, describe
 from reshard._writer import encode_meta
 
 from . import pairing
-from .calls import Entrance, done, entrance_at, had_an_entrance, team_beginning_in, unknown_torch
-from .items import to_shards
+from .calls import (
+    Entrance,
+    done,
+    entrance_at,
+    had_an_entrance,
+    label_result,
+    planned_metadata,
+    team_beginning_in,
+    unknown_torch,
+)
+from .items import planners_notes, to_shards
 from .link import Link
 from .saves import Save, StagedState, Staging
 from .staging import snapshot
@@ -41,6 +51,8 @@ class _Seat(NamedTuple):
     token: Token
     pin: str | None
     meta: Any
+    #: On the coordinator, what the planner has put in the metadata.
+    notes: Sequence[Shard] = ()
 
 
 class _OfThisThread(threading.local):
@@ -54,6 +66,8 @@ class _OfThisThread(threading.local):
     #: The save that the ranks have agreed on, until torch sets it up, and then until it is written.
     agreed: _Seat | None = None
     set_up: _Seat | None = None
+    #: The version that it has committed.
+    written: int | None = None
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _OfThisThread, (), {"next_pin": self.next_pin}
@@ -142,6 +156,7 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         agreed = pairing.agree_on_save(
             sys._getframe(1), team, save.entry, self._name, save.claim, self._timeout
         )
+        label_result(sys._getframe(1), lambda: here.written)
         here.agreed = _Seat(team.rank, team.size, *agreed, save.claim.token, save.pin, save.meta)
         return save.pin
 
@@ -157,6 +172,9 @@ class CheckpointWriter(StorageWriter, AsyncStager):
 
     def prepare_global_plan(self, plans: list[SavePlan]) -> list[SavePlan]:
         """Nothing of this save goes into the plans, since a planner may use them again for a later one."""
+        if (seat := self._here.set_up) is not None:
+            notes = planners_notes(planned_metadata(sys._getframe(1)), seat.rank)
+            self._here.set_up = seat._replace(notes=notes)
         return plans
 
     def write_data(self, plan: SavePlan, planner: SavePlanner) -> Future[list[WriteResult]]:
@@ -164,7 +182,7 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         if seat is None:
             raise unknown_torch("the save began unnoticed, so its ranks may not be making the same one")
         try:
-            shards = to_shards(plan, planner, seat.rank)
+            shards = [*to_shards(plan, planner, seat.rank), *seat.notes]
         except Exception as error:
             self._abandon(seat, error)
             raise
@@ -176,14 +194,14 @@ class CheckpointWriter(StorageWriter, AsyncStager):
                 self._abandon(seat, error)
             raise
         with writer:
-            version = writer.publish(meta=seat.meta, pin=seat.pin, move_pin=True).wait(self._timeout)
-        self.version = version
+            commit = writer.publish(meta=seat.meta, pin=seat.pin, move_pin=True, timeout=self._timeout)
+            version = commit.wait(self._timeout)
+        self.version = self._here.written = version
         written = zip(plan.items, shards, strict=False)
         return done([WriteResult(item.index, shard.array.nbytes, None) for item, shard in written])
 
     def finish(self, metadata: Metadata, results: list[list[WriteResult]]) -> None:
-        """The version committed when the last rank's data was in. The save's result gets its number."""
-        metadata.storage_data = self.version
+        """The version committed when the last rank's data was in."""
 
     def _enter_async_save(self, entrance: Entrance) -> None:
         """The save gets a stager that keeps it in order, and that passes it on to the saving thread."""
