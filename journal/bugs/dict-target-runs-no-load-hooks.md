@@ -1,4 +1,4 @@
-# A dict target runs no load hooks (open)
+# A dict target runs no load hooks
 
 ## Found by
 
@@ -14,20 +14,17 @@ A tensor has no link to its module.
 
 ## Fix
 
-None. Finding the module through the garbage collector was built, and [deleted for its wrong guesses](../dicts-and-modules.md). Even a module that is found doesn't say whether
-the caller wants its hooks, since a dict is also the way to fill tensors without them. The result of `state_dict()` can be recognised, and is refused.
+A new `Subscriber` refuses a dict that has a parameter of any live module with load hooks or methods other than torch's own. Whoever doesn't need that code gives the parameters' `detach()`.
 
-No rule can be right. Let two modules share their parameters, and let only one have a load hook. Both give the same dict, with the same objects in it, so a fetch does the same for both.
-Yet the hook must run for one, and must not for the other. Refusing every dict of parameters would end the many programs that have no hook.
+Finding the module through the garbage collector and *running* its hooks was built first, and [deleted for its wrong guesses](../dicts-and-modules.md): two modules may share their parameters while only one has a hook.
+A refusal needs no guess, since it asks only whether any such module holds the very same `Parameter`. Refusing every dict of parameters would have ended the many programs that have no hook.
+
+Detached tensors still have no link to their module, and the collector hides modules that are older than a `gc.freeze()`. Those stay in the [fault model](../../docs/guarantees.md#the-fault-model).
 
 ## Test
 
-`test_a_dict_of_a_modules_tensors_runs_its_load_hooks_or_is_refused` in `python/tests/torch_sync/test_open_edges.py` is expected to fail.
+`test_a_dict_of_parameters_is_refused_if_their_module_has_loading_code` in `python/tests/torch_sync/test_open_edges.py`.
 
 ## Cost
 
-None.
-
-## Since then
-
-What is left is not fixed. It is a limit of the [fault model](../../docs/guarantees.md#the-fault-model). [A review](../reviewing-the-fault-model.md) names the passing test that has replaced the expected failure.
+One walk over the collector's objects when a subscriber is made on a dict of parameters. A program whose module has a harmless hook must add `detach()`.

@@ -13,7 +13,8 @@ from ._errors import Full, InvalidArgument, NotFound, Timeout
 from ._files import FILE_PREFIX
 from ._index import select
 from ._info import Info, _Tensors, describe
-from ._shard import Shard, examine
+from ._shard import Shard
+from ._tensors import Tensors, destinations
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
@@ -47,13 +48,19 @@ class Reader(Closing):
     """
 
     def __init__(
-        self, store: "Store", model: str, native: _native.Reader, arrays: _native.Arrays, name: str
+        self,
+        store: "Store",
+        model: str,
+        native: _native.Reader,
+        arrays: _native.Arrays,
+        tensors: Tensors,
+        name: str,
     ) -> None:
         self.name = name
         self._store = store  # Dropping the store would close this reader.
         self._select = functools.partial(store._select, model)
         self._native = native
-        self._arrays = arrays
+        self._arrays, self._tensors = arrays, tensors
 
     @property
     def version(self) -> int | None:
@@ -61,8 +68,9 @@ class Reader(Closing):
 
         It is None until they have been filled, after `rebind`, and after a read that failed in mid-write.
         Arrays that map a file or shared memory are summed, and it is None if something else has written them.
+        It is None too for tensors that have been moved to shared memory since.
         """
-        return self._native.version(self._arrays)
+        return None if self._tensors.have_become_shared() else self._native.version(self._arrays)
 
     @property
     def last_read(self) -> LastRead | None:
@@ -124,7 +132,10 @@ class Reader(Closing):
         if not self._native.is_cold():
             return self.fetch(version, timeout=timeout)
         which = selector(version, None, None)
-        return self._native.load(which, self._arrays, read_timeout(timeout, which))
+        try:
+            return self._native.load(which, self._arrays, read_timeout(timeout, which))
+        finally:
+            self._tensors.note_write()
 
     def stage(
         self,
@@ -155,10 +166,10 @@ class Reader(Closing):
     def rebind(self, shards: Iterable[Shard]) -> None:
         """Use other arrays with the same boxes from now on, also for versions that are already staged."""
         self._native.check_open()
-        arrays = examine(shards, writable=True)
+        arrays, tensors = destinations(shards)
         arrays.check_like(self._arrays)
         self._arrays.hand_over(arrays)
-        self._arrays = arrays
+        self._arrays, self._tensors = arrays, tensors
         self._native.note_rebound(arrays)
 
     def close(self) -> None:
@@ -213,14 +224,25 @@ class Staged(Closing):
         600 seconds. If it fails, they are as they were, with the exceptions of `Reader.fetch`.
         """
         left = self._wait_and_leave(timeout)
-        self._native.copy(self._reader._arrays, None, left)
+        arrays, tensors = self._reader._arrays, self._reader._tensors
+        before = arrays.version
+        try:
+            self._native.copy(arrays, None, left)
+        except BaseException:
+            if before is None or arrays.version != before:
+                tensors.note_write()
+            raise
+        tensors.note_write()
         return self.version
 
     def copy(self, shards: Iterable[Shard], timeout: float | None = None) -> None:
         """Copy any part of the reader's boxes into other arrays. It waits like `wait` first."""
-        arrays = examine(shards, writable=True)
+        arrays, tensors = destinations(shards)
         left = self._wait_and_leave(timeout)
-        self._native.copy(self._reader._arrays, arrays, left)
+        try:
+            self._native.copy(self._reader._arrays, arrays, left)
+        finally:
+            tensors.note_write()
 
     @property
     def info(self) -> Info:
@@ -296,7 +318,9 @@ class Held(Closing):
 
     def read(self, shards: Iterable[Shard], *, timeout: float | None = None) -> None:
         """Fill arrays once, straight from the stores. If it fails, they are as they were."""
-        self._native.read(examine(shards, writable=True), seconds(timeout, TRANSFER_TIMEOUT))
+        arrays, tensors = destinations(shards)
+        self._native.read(arrays, seconds(timeout, TRANSFER_TIMEOUT))
+        tensors.note_write()
 
     def get(self, name: str, *, index: object = ..., timeout: float | None = None) -> "NDArray[Any]":
         """Return a tensor, or `tensor[index]`, as a new NumPy array."""

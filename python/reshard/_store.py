@@ -30,6 +30,7 @@ from ._following import Follower, Running, running_of
 from ._info import Info, describe
 from ._reader import Held, Reader
 from ._shard import Shard, examine
+from ._tensors import Tensors, destinations
 from ._unfinished import Unfinished
 from ._writer import Writer
 
@@ -221,7 +222,7 @@ class Store(ClosingAfterCommits):
         read is whole if that version or the deltas since are gone, if the reader casts or has overlapping
         boxes, or if what differs is over half of the view, or over both a sixteenth of it and 64 MiB.
         """
-        arrays, mirror, assume = examine(shards, writable=True), flag("mirror", mirror), assumed(assume)
+        (arrays, tensors), mirror, assume = destinations(shards), flag("mirror", mirror), assumed(assume)
         deadline = Deadline(timeout, TRANSFER_TIMEOUT)
         name = self._reader_name(name)
         native = self._native.reader(_model(model), arrays, name, seconds(timeout, ASK_TIMEOUT))
@@ -229,7 +230,7 @@ class Store(ClosingAfterCommits):
             native.keep_mirror()
         if assume is not None:
             native.assume(assume, arrays, deadline.left())
-        return Reader(self, model, native, arrays, name)
+        return Reader(self, model, native, arrays, tensors, name)
 
     def follow(
         self,
@@ -551,7 +552,7 @@ class Store(ClosingAfterCommits):
         """Open a reader for an adapter that has a `_listing`, or that serves no version."""
         arrays = examine(shards, writable=True)
         native = self._native.reader(_model(model), arrays, None, seconds(timeout, ASK_TIMEOUT))
-        return Reader(self, model, native, arrays, self._reader_name())
+        return Reader(self, model, native, arrays, Tensors(), self._reader_name())
 
     def _connect_arguments(self) -> dict[str, Any]:
         """What another process gives to `connect` for a store like this one. It has the credential."""

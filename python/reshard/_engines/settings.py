@@ -17,7 +17,7 @@ from transformers.models.auto.configuration_auto import CONFIG_MAPPING_NAMES  # 
 import reshard
 from reshard._files import FILE_PREFIX
 from reshard._info import file_size
-from reshard._torch.hf.pretrained import CODE_HASHES, CONFIG, hashes_of
+from reshard._torch.hf.pretrained import CODE_HASHES, CONFIG, OF_LOADING, hashes_of
 from reshard._torch.peft.adapters import BASE_CONFIG
 
 from . import modules as _modules
@@ -176,6 +176,18 @@ class Settings:
         for name in sorted(theirs.keys() | first.keys()):
             if all(theirs.get(name, ...) != it.get(name, ...) for it in ours):
                 yield name, _text_of(name, theirs), _text_of(name, first)
+
+
+def differences_from(live: Any, contents: bytes) -> list[tuple[str, str]]:
+    """The settings in which a file differs from transformers' own config, as each of the two has them."""
+
+    def settings(text: bytes) -> dict[str, object]:
+        given = {name: it for name, it in _parsed(text).items() if name not in OF_LOADING}
+        return _flat(type(live).from_dict(given).to_dict(), used=_used_by(live))
+
+    theirs, ours = settings(contents), settings(live.to_json_string().encode())
+    names = (it for it in sorted(theirs.keys() | ours.keys()) if theirs.get(it, ...) != ours.get(it, ...))
+    return [(_shown(it, _text_of(it, theirs)), _shown(it, _text_of(it, ours))) for it in names]
 
 
 def _text(value: object) -> str:

@@ -34,6 +34,7 @@ class Load:
         spare: A bit for each tensor, in the order of their names, whose end this rank doesn't read. If no
             rank does, the tensor is too large or unknown, and the version is of another model.
         shards: What a reader must fill.
+        kept: The tensors that the versions leave out as frozen.
         map: What stands in for the loaders, once it is learnt.
     """
 
@@ -55,6 +56,7 @@ class Load:
         written = {name.rpartition(".")[0] for name, (count, _) in filled.items() if count}
         #: The layers that a version leaves out as frozen.
         self._frozen = {name.rpartition(".")[0] for name in filled if declared(info)} - written
+        self.kept = frozenset(it for it in filled if it.rpartition(".")[0] in self._frozen)
 
         used = buffers.unfamiliar(runner.model, info, served.known) | {self._head and self._head.name}
         used |= {name for name, it in self._reads.items() if _reaches_end(it) or served.may_skip(name)}

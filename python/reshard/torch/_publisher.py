@@ -389,6 +389,7 @@ class Publisher(ClosingAfterCommits):
                 )
         if len(scan.adapters) == 1:
             adapters.check_base(scan.lone_adapter())
+            adapters.refuse_disabled("the trainer")
         adapters.check_layers(may_be_merged=scan.adapters if self._base and self._base.is_trusted else ())
         if scan.adapters and scan.live is not None and (trained := trained_keys(scan.live)) != self._trained:
             # This refuses a base weight that is trained, and left out of the adapter's checkpoint.

@@ -18,18 +18,21 @@ from reshard._info import file_size
 from reshard._torch.device.devices import make_ready, refuse_unmapped
 from reshard._torch.hf.keys import Keys, match
 from reshard._torch.hf.precision import rounded_in
-from reshard._torch.peft.adapters import ACTIVE, ALL_CONFIGS, LAYERS, ONE_CONFIG, Adapters
+from reshard._torch.peft.adapters import ACTIVE, ALL_CONFIGS, BASE_CONFIG, LAYERS, ONE_CONFIG, Adapters
 from reshard._torch.peft.base_model import WorkersBase
 from reshard._torch.peft.digests import BASE_DIGESTS
 from reshard._torch.tensors import fsdp as _fsdp
 from reshard._torch.tensors.binding import Binding, shards_of
-from reshard._torch.tensors.modules import plain_state_dict
+from reshard._torch.tensors.kept import KeptParts
+from reshard._torch.tensors.modules import plain_state_dict, refuse_unheard_modules
+from reshard._torch.tensors.names import state_key
 from reshard._torch.tensors.offloading import named, refuse_offloaded, with_elements
 from reshard._torch.tensors.overlap import refuse_mapped_twice
 from reshard._torch.tensors.ownership import Ownership
-from reshard._torch.tensors.sharing import Left
+from reshard._torch.tensors.sharing import Left, Private
 from reshard._torch.tensors.state import Found, Scan, Scanner, State, resolve
 
+from ._base_settings import BaseSettings
 from ._loading import Loader
 from ._one_pass import Checked, OnePass
 
@@ -39,7 +42,7 @@ class Look:
 
     def __init__(self, found: Found, strict: bool, scanner: Scanner, info: Info | None) -> None:
         self.loader: Loader | None = None
-        self._module = found if isinstance(found, torch.nn.Module) else None
+        self.module = found if isinstance(found, torch.nn.Module) else None
         self.offered: dict[str, str] = {}
         #: Why the target can't be filled now, if this is only the memory of an earlier look.
         self.asleep: str | None = None
@@ -66,19 +69,26 @@ class Look:
 
     def own_tensors(self) -> Iterable[tuple[str, torch.Tensor]]:
         """The target's tensors, and not those that a loader fills in their place."""
-        if self.loader is None or self._module is None:
+        if self.loader is None or self.module is None:
             return named(self.scan)
-        return self._module.named_parameters()
+        return self.module.named_parameters()
+
+    def by_key(self) -> dict[str, torch.Tensor]:
+        """What the target holds, as far as that is known without running its code."""
+        if self.loader is None or self.module is None:
+            return dict(named(self.scan))
+        own = self.module.named_parameters, self.module.named_buffers
+        return {state_key(path): it for listed in own for path, it in listed(remove_duplicate=False)}
 
     def with_values(self, scanner: Scanner) -> Scan:
         """A scan of what the target holds now. A loader's own has blanks."""
-        return self.scan if self.loader is None else scanner(self.loader.values, self._module)
+        return self.scan if self.loader is None else scanner(self.loader.values, self.module)
 
     def written(self) -> Iterable[torch.Tensor]:
         """The tensors that filling the target may write."""
-        if self.loader is None or self._module is None:
+        if self.loader is None or self.module is None:
             return self.scan.tensors
-        return itertools.chain(self._module.parameters(), self._module.buffers())
+        return itertools.chain(self.module.parameters(), self.module.buffers())
 
     def remembered(self) -> Look:
         """The names and shapes alone, which keep no tensor alive."""
@@ -120,11 +130,15 @@ class Target:
         self._preloaded: Staged | None = None
         #: The version and the ties that `_check_ties` last found equal.
         self._tied: tuple[int, dict[str, str]] | None = None
-        self.base = WorkersBase()
+        self.base, self._base_settings, self._kept = WorkersBase(), BaseSettings(), KeptParts()
         self._left: Left | None = None
+        self._private = Private()
         self._listing: _native.Listing | None = None
         self._ownership = Ownership(state)
-        look = Look(self._ownership.lasting(resolve(state)), strict, scanner, None)
+        found = self._ownership.lasting(resolve(state))
+        look = Look(found, strict, scanner, None)
+        if look.module is None:
+            refuse_unheard_modules(look.scan.given)
         self._first_switches = Adapters(look.scan.live).switches()
         self._bind(look, None)
         self.let_go()
@@ -208,10 +222,16 @@ class Target:
     def check_version(self, look: Look, staged: Staged, timeout: float | None) -> None:
         """Refuse a version with which the target wouldn't compute what its trainer does."""
         self._check_ties(look, staged, timeout)
+        if self._strict:
+            self._kept.check(self._model, staged.info, self.keys.kept)
+        version = f"version {staged.version}"
+        if self._strict and self._lone_adapter is not None:
+            self._adapters.refuse_disabled(f"the target of {version}", self._first_switches)
         for config in self._configs:
-            file, version = config.name.removeprefix(FILE_PREFIX), f"version {staged.version}"
-            if file == ACTIVE:
+            if (file := config.name.removeprefix(FILE_PREFIX)) == ACTIVE:
                 self._adapters.compare_switches(_read(staged, config, timeout), self._first_switches, version)
+            elif file == BASE_CONFIG:
+                self._base_settings.check(_read(staged, config, timeout), look.module, version)
             elif file != BASE_DIGESTS:
                 self._adapters.compare(file, _read(staged, config, timeout), self._lone_adapter, version)
 
@@ -310,7 +330,11 @@ class Target:
         return checked
 
     def apply(self, look: Look, staged: Staged, checked: Checked | None, has_voted: bool) -> None:
-        """Fill the target. A bit may have flipped in the host buffers while the ranks voted."""
+        with self._kept.writing(self._model, staged.info, self.keys.kept, look.by_key):
+            self._fill(look, staged, checked, has_voted)
+
+    def _fill(self, look: Look, staged: Staged, checked: Checked | None, has_voted: bool) -> None:
+        """A bit may have flipped in the host buffers while the ranks voted."""
         (reader, binding), began = self._opened(), time.monotonic()
         if has_voted:
             self._check_preloaded(staged, TRANSFER_TIMEOUT)
@@ -346,7 +370,9 @@ class Target:
             self._bind(look, self._matched)
 
     def is_overwritten(self) -> bool:
-        """Whether the tensors are shared memory that something has written since. Any thread may ask."""
+        """Whether the tensors are shared memory that something may have written since. Any thread may ask."""
+        if self._private.has_become_shared():
+            return True
         while (left := self._left) is not None:
             opened = self._open
             is_overwritten = opened is not None and left.is_overwritten(opened[0])
@@ -390,6 +416,8 @@ class Target:
 
     def _take_over_sums(self) -> None:
         """A reader watches shared memory only through the binding that it has filled."""
+        if self._private.has_become_shared():
+            self.version = None
         if self._open is not None and self._left is not None and self._left.lent is not None:
             # They are taken first, so that no write falls between the two.
             left = self._left.without_reader(self._open[1])
@@ -406,7 +434,7 @@ class Target:
         self._rounded = rounded_in(look.scan, keys.read)
         adapters, lone_adapter = Adapters(look.scan.live), look.scan.lone_adapter()
         file = ALL_CONFIGS if lone_adapter is None else ONE_CONFIG
-        files = (file, LAYERS, ACTIVE, BASE_DIGESTS) if self._strict else (file, LAYERS)
+        files = (file, LAYERS, ACTIVE, BASE_CONFIG, BASE_DIGESTS) if self._strict else (file, LAYERS)
         # The config is staged with the tensors, so it takes no further round trip.
         rooms = [_room_for(it, info) for it in files] if adapters and info is not None else []
         configs = [it for it in rooms if it is not None]
@@ -430,6 +458,7 @@ class Target:
         self._open, self._preloaded = (reader, binding), None
         self._adapters, self._lone_adapter, self._configs = adapters, lone_adapter, configs
         self._had_elements = with_elements(look.own_tensors())
+        self._private = Private(it for _, it in look.own_tensors())
         self._entries, self.keys, self._matched, self._remembered = entries, keys, info, look.remembered()
 
 

@@ -41,6 +41,10 @@ def modules_of(model: Any, info: reshard.Info) -> list[str]:
     return paths
 
 
+def names_in(model: torch.nn.Module, paths: Collection[str]) -> frozenset[str]:
+    return frozenset(name for it in paths for name in model.get_submodule(it).state_dict(prefix=f"{it}."))
+
+
 def outside(model: torch.nn.Module, paths: Collection[str]) -> list[str]:
     """The parameters that are neither among these, nor in them."""
     return [name for name, _ in model.named_parameters() if not is_within(name, paths)]

@@ -60,6 +60,7 @@ class Load:
         streamed: The tensors that have none, because their loaders need them whole and there is no room.
         forms: The tensors of those versions.
         frozen: The modules that they leave out.
+        kept: The tensors in those.
         drafts: What draft models take of them. Their buffers are among the `shards`.
         proven: Whether a version has been loaded this way.
         map: What stands in for vLLM's reload, once it has been learned.
@@ -97,6 +98,7 @@ class Load:
         #: What the loaders read of the other tensors that vLLM has no plan for.
         self._sliced: list[tuple[ParamMeta, Reads]] = []
         self._declared, self.frozen = declared(info), _frozen.modules_of(model, info)
+        self.kept = _frozen.names_in(model, self.frozen)
 
         #: One for each of the copies.
         self._places: list[_Place] = []

@@ -36,6 +36,7 @@ from reshard._engines.live import Caches, LiveFollower
 from reshard._engines.progress import show_at
 from reshard._engines.sequence import ask_catalog
 from reshard._engines.settings import Settings
+from reshard._torch.tensors.kept import KeptParts
 from reshard.serving import Update
 
 from . import _fit, _frozen, _reload, _scores
@@ -96,7 +97,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         super().__init__(*arguments, **keywords)
         config = self.model_config
         self._settings = Settings(config.hf_config, config.model, config.revision)
-        self.base = ServedBase(self.vllm_config)
+        self.base, self._kept = ServedBase(self.vllm_config), KeptParts()
         self.writing = Writing(self.model, config, self.device)
 
     @property
@@ -147,7 +148,10 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         try:
             self._check_awake()
             _frozen.refuse_void(load.frozen, self.void)
-            self._write(load, self._pending[0])
+            with self._kept.writing(
+                self._connected()[1].model, self._pending[0], load.kept, self.model.state_dict
+            ):
+                self._write(load, self._pending[0])
             self.void.clear()
             _reload.settle_heads_bias(self.model)
             self.writing.torn, load.proven, self._loaded = False, True, self._pending[0].version
@@ -292,6 +296,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
                     follower.fetch(held.info, deadline, init.pin)
                 finally:
                     follower.thaw()
+                self._kept.check(init.model, held.info, load.kept)
                 load.check(update.version, set(self.void), follower)
                 self._settings.check(store, init.model, held.info, deadline.left())
             return follower.received_bytes()
@@ -330,6 +335,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         self.void.update(_frozen.outside(self.model, but_for))
         self._loaded, self.label, self.step = None, "unknown", None
         self.base.forget()
+        self._kept.forget()
         self.listing.set(None)
         self.void_map()
 
@@ -391,7 +397,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         if staged is not None and load is not None and load.fits(staged) and not load.streamed:
             if init.ahead == "fill" and follower and load.is_in_place:
                 yield from aside(lambda: follower.check_again(deadline.left()))
-            yield from self._check(load, version)
+            yield from self._check(load, staged)
             if not self._settings.has_passed(init.model, staged):
                 yield from aside(lambda: self._settings.check(store, init.model, staged, deadline.left()))
             self._pending = staged, None
@@ -402,7 +408,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             load = yield from self._prepare(held.info)
             if self._follower is not None:
                 yield from aside(functools.partial(self._follower.fetch, held.info, deadline, init.pin))
-            yield from self._check(load, version)
+            yield from self._check(load, held.info)
             yield from aside(lambda: self._settings.check(store, init.model, held.info, deadline.left()))
         except Exception:
             yield from aside(held.close)
@@ -411,8 +417,9 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             yield from aside(held.close)
         self._pending = held.info, held if load.streamed else None
 
-    def _check(self, load: Load, version: int) -> Steps[None]:
-        check = functools.partial(load.check, version, set(self.void), self._follower)
+    def _check(self, load: Load, info: reshard.Info) -> Steps[None]:
+        self._kept.check(self._connected()[1].model, info, load.kept)
+        check = functools.partial(load.check, info.version, set(self.void), self._follower)
         (yield from aside(check)) if load.compares_head else check()
 
     def _prepare(self, info: reshard.Info) -> Steps[Load]:

@@ -282,6 +282,18 @@ def test_a_frozen_layer_keeps_its_repacked_weights(pair, store, model, publish, 
     assert pair.run(rank.weights) == pair.run(rank.weights_of, publish(trainer)[1])
 
 
+def test_a_rollback_never_keeps_a_later_versions_frozen_layer(pair, store, model, start):
+    pair.run(rank.boot, start, {"model": model})
+    frozen = without(store, model, restoring := publish_source(store, model, llama(0)), ["model.layers.0"])
+    pair.run(rank.update, frozen)
+    expected = pair.run(rank.weights)
+    pair.run(rank.update, publish_source(store, model, llama(1)))
+    assert errors(pair, frozen) == [reshard.InvalidArgument] * 2
+    for version in restoring, frozen:
+        pair.run(rank.update, version)
+    assert pair.run(rank.weights) == expected
+
+
 def publish_source(store, model: str, source) -> int:
     with Publisher(store, model, source) as publisher:
         return publisher.publish().wait()

@@ -115,6 +115,35 @@ def test_a_worker_with_another_active_adapter_is_refused_unless_it_has_chosen_th
     assert (switching.fetch(1), switching.fetch(2)) == (1, 2)
 
 
+@pytest.mark.parametrize("use_dora", [False, True])
+def test_adapters_must_be_active_in_one_order_unless_they_add_up(store, model, use_dora):
+    trainer, worker = (adapted(use_dora=use_dora) for _ in "tw")
+    for it, order in (trainer, 1), (worker, -1):
+        it.add_adapter("second", peft.LoraConfig(target_modules=["q_proj"], use_dora=use_dora))
+        it.base_model.set_adapter(["default", "second"][::order])
+    Publisher(store, model, trainer).publish().wait()
+    subscriber = Subscriber(store, model, worker)
+    if use_dora:
+        with pytest.raises(InvalidArgument, match=r"the target has \['second', 'default'\]"):
+            subscriber.fetch()
+        worker.base_model.set_adapter(["default", "second"])
+    assert subscriber.fetch() == 1
+
+
+@pytest.mark.parametrize("names", ["module", "checkpoint"])
+def test_an_adapter_that_only_one_side_has_disabled_is_refused(store, model, names):
+    trainer, worker = adapted(), adapted()
+    publisher = Publisher(store, model, trainer, names=names)
+    switching = Subscriber(store, model, worker, names=names)
+    publisher.publish().wait()
+    with worker.disable_adapter():
+        assert switching.fetch() == 1
+        with pytest.raises(InvalidArgument, match="enable_adapter_layers"):
+            Subscriber(store, model, worker, names=names).fetch()
+    with trainer.disable_adapter(), pytest.raises(InvalidArgument, match="enable_adapter_layers"):
+        switching.fetch(publisher.publish().wait())
+
+
 @pytest.mark.parametrize("kind", [peft.PrefixTuningConfig, peft.PromptTuningConfig])
 def test_so_is_one_with_another_prompt_learning_adapter(store, model, kind):
     def make():
@@ -194,3 +223,16 @@ def test_a_config_that_cannot_be_checked_needs_the_callers_word(store, model, tm
     subprocess.run([*COMMAND, "export", model, tmp_path], check=True)
     loaded = peft.PeftModel.from_pretrained(build("llama", 1), tmp_path)
     torch.testing.assert_close(logits(loaded), logits(trainer))
+
+
+def test_a_base_with_the_same_weights_and_other_settings_is_refused(store, model):
+    def on_base(theta, **settings):
+        base = build("llama", 1, rope_parameters={"rope_type": "default", "rope_theta": theta}, **settings)
+        return peft.get_peft_model(base, peft.LoraConfig(target_modules=["q_proj"]))
+
+    Publisher(store, model, on_base(1e6), names="checkpoint").publish().wait()
+    with pytest.raises(InvalidArgument, match=r"rope_theta=1000000\.0, and the target's has .*=10000\.0"):
+        Subscriber(store, model, on_base(1e4), names="checkpoint").fetch()
+    assert Subscriber(store, model, on_base(1e4), names="checkpoint", strict=False).fetch() == 1
+    alike = on_base(1e6, use_cache=False, transformers_weights="other.safetensors")
+    assert Subscriber(store, model, alike, names="checkpoint").fetch() == 1

@@ -51,3 +51,61 @@ def test_a_lora_that_is_merged_into_a_frozen_part_reaches_the_subscriber(store, 
 def test_frozen_is_a_list_of_names(store, model, frozen):
     with pytest.raises(reshard.InvalidArgument, match="a list of modules' names"):
         Publisher(store, model, build("llama", 1), frozen=frozen)
+
+
+class Run:
+    """A trainer of a tower and a text model, and a worker that has started from the same checkpoint."""
+
+    def __init__(self, store, model, is_hooked):
+        self.store, self.model = store, model
+        self.worker = torch.nn.ModuleDict(
+            {it: torch.nn.Linear(40, 40, bias=False) for it in ("tower", "text")}
+        )
+        self.tower = self.worker.tower.weight.detach().clone()
+        if is_hooked:
+            self.worker.register_load_state_dict_post_hook(lambda *_: None)
+        self.fetch = Subscriber(store, model, self.worker).fetch
+
+    def publish(self, tower=None):
+        source = {"text.weight": torch.rand(40, 40)} | ({} if tower is None else {"tower.weight": tower})
+        with Publisher(
+            self.store, self.model, source, frozen=["tower"] if tower is None else []
+        ) as publisher:
+            return publisher.publish().wait()
+
+    def is_refused(self, version):
+        before = wholes(self.worker)
+        with pytest.raises(
+            reshard.InvalidArgument, match=r"leaves 'tower\.weight' out as frozen, but version"
+        ):
+            self.fetch(version)
+        assert_same(wholes(self.worker), before)
+
+
+@pytest.mark.parametrize("is_hooked", [False, True])
+@pytest.mark.parametrize("has_followed", [False, True])
+def test_a_rollback_never_keeps_a_later_versions_values_in_a_frozen_part(
+    store, model, is_hooked, has_followed
+):
+    run = Run(store, model, is_hooked)
+    good = run.publish()
+    if has_followed:
+        run.fetch(good)
+    (trained := run.tower.clone())[-1, -1] += 1
+    run.fetch(run.publish(trained))
+    run.is_refused(store.revert(model, good))
+    run.is_refused(run.publish())
+    run.fetch(run.publish(run.tower))
+    run.fetch(run.publish())
+    assert torch.equal(run.worker.tower.weight, run.tower)
+
+
+@pytest.mark.parametrize("is_hooked", [False, True])
+def test_whole_versions_may_bring_a_frozen_part_and_repeat_it(store, model, is_hooked):
+    run, tower = Run(store, model, is_hooked), torch.rand(40, 40)
+    for given in torch.rand(40, 40), tower:
+        run.fetch(run.publish(given))
+    run.fetch(earlier := run.publish())
+    run.fetch(run.publish(tower))
+    run.fetch(earlier)
+    assert torch.equal(run.worker.tower.weight, tower)

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import torch
 import torch.distributed.checkpoint as dcp
+from known import known_bug
 
 import reshard
 from reshard._torch.device import flat as _flat
@@ -144,3 +145,32 @@ def test_steps_that_another_process_adds_to_the_same_device_memory_are_undone(
     monkeypatch.setattr(_flat._Runner, "add", lambda *it: added.extend([add(*it), add(*it)]))
     assert subscriber.fetch(publisher.publish().wait()) == subscriber.version == 2
     assert added and torch.equal(target["w"].cpu(), source["w"])
+
+
+@pytest.mark.parametrize("kind", ["reader", "subscriber", "loader"])
+def test_tensors_that_are_shared_after_a_fetch_have_no_version_until_the_next(store, model, kind):
+    store.writer(model, [reshard.Shard("weight", torch.ones(4, 4))]).publish().wait()
+    worker = torch.nn.Linear(4, 4, bias=False)
+    shards = [reshard.Shard("weight", worker.weight)]
+    if kind == "loader":
+        worker.register_load_state_dict_post_hook(lambda *_: None)
+    first = store.reader(model, shards) if kind == "reader" else Subscriber(store, model, worker)
+    assert first.fetch() == first.version == 1
+    worker.share_memory().weight.data += 1
+    assert first.version is None
+    if kind == "reader":
+        first.rebind(shards)
+    first.stage().close()
+    assert first.version is None
+    assert first.fetch() == first.version == 1
+
+
+@known_bug("version-is-stale-after-another-reader-in-the-process", AssertionError, "it names the old version")
+def test_a_reader_notices_another_of_its_process_on_its_private_array(store, model):
+    for value in 1.0, 2.0:
+        store.writer(model, [reshard.Shard("w", torch.full((4,), value))]).publish().wait()
+    shards = [reshard.Shard("w", torch.zeros(4))]
+    first, second = (store.reader(model, shards) for _ in "12")
+    first.fetch(1)
+    second.fetch(2)
+    assert first.version is None, "it names the old version"

@@ -44,6 +44,8 @@ class Keys(NamedTuple):
     filled: set[str]
     missing: list[str]
     unexpected: list[str]
+    #: The keys of the target's tensors that the version leaves out as frozen.
+    kept: frozenset[str]
 
 
 def pair(keys: Collection[str], module: torch.nn.Module | None, stored: Collection[str]) -> dict[str, str]:
@@ -99,9 +101,13 @@ def match(scan: Scan, entries: Mapping[str, Entry], info: Info | None, offered: 
     if scan.live is not None:
         allowed = scan.may_lack(missing) | _pretrained.passed_over(unwrapped(scan.live), unexpected)
         missing, unexpected = ([it for it in keys if it not in allowed] for keys in (missing, unexpected))
+    kept: frozenset[str] = frozenset()
     if missing and info is not None and (frozen := declared(info)):
         missing = [it for it in missing if not is_within(it, frozen)]
-    return Keys(read, ties, filled, missing, unexpected)
+        left_out = (entries[key] for key, name in own.items() if is_within(name, frozen))
+        places = {local.position for entry in left_out for local in entry.locals} - written.keys()
+        kept = frozenset(scan.fingerprint[at][0] for at in places)
+    return Keys(read, ties, filled, missing, unexpected, kept)
 
 
 def _with_declared_ties(scan: Scan, entries: Mapping[str, Entry], info: Info) -> Mapping[str, Entry]:

@@ -26,6 +26,8 @@ ADAPTER_PREFIX = "base_model.model."
 CONFIG, GENERATION_CONFIG = "config.json", "generation_config.json"
 #: An adapter brings no code, so its base's config has the hashes of that under this key.
 CODE_HASHES = "_code_hashes"
+#: These settings describe the files and the ranks that a model was loaded from.
+OF_LOADING = ("transformers_weights", "distributed_config")
 HASH_DIGITS = 32
 #: What a config calls its part for a tower, or for a model that has some.
 TOWERS_CONFIG = re.compile(r"vision|visual|audio|thinker")
@@ -175,13 +177,12 @@ def config_files(model: Any, dtype: torch.dtype | None, adapted: Collection[str]
     """The files that say how to load the weights. `adapted` are the keys that a merged adapter changes."""
     if _has_adapter(model):
         files = {ONE_CONFIG: _adapter_config(model), **Adapters(model).layers_file(active_config(model))}
-        if any(_is_instance(it, "transformers", "PreTrainedModel") for it in model.modules()):
+        if has_model_within(model):
             files[BASE_CONFIG] = _base_config(model_within(model))
         return files
     config = copy.deepcopy(model.config)
     config.architectures, config.dtype = [type(model).__name__], dtype or config.dtype
-    # These describe the files and the ranks that the model was loaded from.
-    for name in ("transformers_weights", "distributed_config"):
+    for name in OF_LOADING:
         vars(config).pop(name, None)
     if _unties(model, adapted) and not _computes_with_its_tie(model):
         for it in (config, config.get_text_config()):
@@ -194,6 +195,10 @@ def config_files(model: Any, dtype: torch.dtype | None, adapted: Collection[str]
         generation.compile_config = None
         files[GENERATION_CONFIG] = generation.to_json_string()
     return files
+
+
+def has_model_within(module: torch.nn.Module) -> bool:
+    return any(_is_instance(it, "transformers", "PreTrainedModel") for it in module.modules())
 
 
 def model_within(module: torch.nn.Module) -> Any:

@@ -28,7 +28,7 @@ BASE_CONFIG = "base_config.json"
 ALL_CONFIGS = "adapter_configs.json"
 #: What each layer took from its config, for kinds of adapter whose layers we can't check against it.
 LAYERS = "adapter_layers.json"
-#: Which adapters the trainer had active, for a version that has several.
+#: Which adapters the trainer had active, for a version that has the whole module.
 ACTIVE = "active_adapters.json"
 #: Settings that may differ. Any other must be equal, so one that a later PEFT adds is compared.
 LABELS = ("auto_mapping", "base_model_name_or_path", "revision", "peft_version", "task_type")
@@ -74,29 +74,55 @@ class Adapters:
         """For a version that has the whole module."""
         settings = {key: _settings(it) for key, it in self._configs.items()}
         files = {ALL_CONFIGS: json.dumps(settings, indent=2), **self.layers_file(None)} if self else {}
-        return files | ({ACTIVE: json.dumps(switches)} if (switches := self.switches()) else {})
+        if switches := self.switches():
+            widest = json.dumps(dict.fromkeys(switches, -len(switches)))
+            files[ACTIVE] = json.dumps(switches).ljust(len(widest))
+        return files
 
     def switches(self) -> dict[str, int]:
-        """If there are several adapters, 1 for each that is active and 0 for the rest. Its size is fixed."""
-        if len(names := sorted({key.rpartition(".")[2] for key in self._configs})) < 2:
-            return {}
-        active = {name for _, _, layer, _ in self._layers() for name in layer.active_adapters}
-        active |= {it.active_adapter for it in self._prompted}
-        return {name: int(name in active) for name in names}
+        """Each adapter's place among the active ones, negated if it is disabled, and 0 for the rest.
+
+        Plain LoRAs add up in any order, so they all have the first place.
+        """
+        active: dict[str, bool] = {}
+        is_ordered = False
+        for _, _, layer, _ in self._layers():
+            is_ordered |= not _is_lora(layer) or bool(layer.lora_variant)
+            active |= {it: active.get(it, False) or layer.disable_adapters for it in layer.active_adapters}
+        active |= {it.active_adapter: not it.has_active_enabled_adapter for it in self._prompted}
+        names = sorted({key.rpartition(".")[2] for key in self._configs})
+        places = {
+            name: at if is_ordered else 1 for at, name in enumerate(filter(names.__contains__, active), 1)
+        }
+        return {name: places.get(name, 0) * (-1 if active.get(name) else 1) for name in names}
 
     def compare_switches(self, contents: bytes, at_first: Mapping[str, int], version: str) -> None:
-        """Refuse a target that has other adapters active than the trainer, and had so `at_first` too."""
+        """Refuse a target that applies other adapters than the trainer, and did so `at_first` too."""
         try:
-            stored = dict(json.loads(contents))
+            stored = {name: int(it) for name, it in dict(json.loads(contents)).items()}
         except (TypeError, ValueError) as error:
-            raise InvalidArgument(f"{ACTIVE} of {version} is no JSON object: {error}") from error
+            raise InvalidArgument(f"{ACTIVE} of {version} is no JSON object of numbers: {error}") from error
         now = self.switches()
-        theirs, ours, first = ([name for name in now if it.get(name)] for it in (stored, now, at_first))
-        if theirs and ours and theirs not in (ours, first):
+        theirs, first = ({name: it.get(name, 0) for name in now} for it in (stored, at_first))
+        if (
+            any(theirs.values())
+            and any(now.values())
+            and not (_is_alike(theirs, now) or _is_alike(theirs, first))
+        ):
             raise InvalidArgument(
-                f"the trainer of {version} has the adapters {theirs} active, and the target has {ours}; call "
-                "set_adapter on the target, or give strict=False if it is meant to compute with others"
+                f"the trainer of {version} has the adapters {_applied(theirs)} active, and the target has "
+                f"{_applied(now)}; call set_adapter or enable_adapter_layers so that both apply the same "
+                "in one order, or give strict=False if the target is meant to compute with others"
             )
+
+    def refuse_disabled(self, whose: str, at_first: Mapping[str, int] | None = None) -> None:
+        """An adapter's checkpoint has no switch. A worker that had it on `at_first` has chosen its own."""
+        for name, place in self.switches().items():
+            if place < 0 and (at_first or {}).get(name, 0) <= 0:
+                raise InvalidArgument(
+                    f"{whose} has adapter {name!r} disabled, and whoever loads an adapter's checkpoint "
+                    "computes with it; call enable_adapter_layers() first"
+                )
 
     def check_config(self, active: Any) -> None:
         """Refuse a config from which a loader of the adapter's export would make other layers."""
@@ -217,6 +243,16 @@ class Adapters:
                 if settings and (active is None or config is active):
                     found[f"{key}.{name}" if active is None else key] = settings
         return found
+
+
+def _applied(switches: Mapping[str, int]) -> list[str]:
+    return sorted((name for name, place in switches.items() if place > 0), key=switches.__getitem__)
+
+
+def _is_alike(theirs: Mapping[str, int], ours: Mapping[str, int]) -> bool:
+    """Adapters that share a place may come in any order."""
+    places = [theirs[name] for name in _applied(ours)]
+    return set(_applied(theirs)) == set(_applied(ours)) and places == sorted(places)
 
 
 def _inner_settings(layer: Module, name: str, config: Any) -> dict[str, Any]:

@@ -3,11 +3,14 @@
 from __future__ import annotations
 
 import functools
-from collections.abc import Callable, Mapping
+import gc
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 import torch
 from torch.nn import Module
+
+from reshard import InvalidArgument
 
 #: A module that replaces one of these decides for itself what is saved or loaded.
 LOAD_METHODS = frozenset({"load_state_dict", "_load_from_state_dict"})
@@ -109,6 +112,34 @@ def may_take_other_keys(module: Module) -> bool:
         return True
     sources = map(origin, module._load_state_dict_pre_hooks.values())
     return not all(it.startswith((*TRANSPARENT_CODE, FSDP_CODE)) for it in sources)
+
+
+def refuse_unheard_modules(tensors: Iterable[object]) -> None:
+    """Refuse a dict that has a parameter of a module with loading code of its own, which wouldn't run.
+
+    Only the collector knows such a module, and it hides those that `gc.freeze` has seen.
+    """
+    if not (given := {id(it) for it in tensors if isinstance(it, torch.nn.Parameter)}):
+        return
+    for module in (it for it in gc.get_objects() if issubclass(type(it), Module) and _has_loading_code(it)):
+        if name := next((name for name, it in module.named_parameters() if id(it) in given), None):
+            raise InvalidArgument(
+                f"the target has {name!r} of a {type(module).__name__}, whose loading code doesn't run "
+                "for a dict; pass the module, or give the parameters' detach() if that code isn't needed"
+            )
+
+
+def _has_loading_code(module: Module) -> bool:
+    """torch's own takes old formats, and shards. Another thread may still be making the module."""
+    own = vars(module)
+    if "_modules" not in own:
+        return False
+    hooks = [
+        *own.get("_load_state_dict_pre_hooks", {}).values(),
+        *own.get("_load_state_dict_post_hooks", {}).values(),
+    ]
+    methods = [own.get(it) or getattr(type(module), it) for it in LOAD_METHODS]
+    return not all(origin(it).startswith("torch.") for it in (*hooks, *methods))
 
 
 def _find_replaced(kind: type) -> frozenset[str]:

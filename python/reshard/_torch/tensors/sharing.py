@@ -14,7 +14,7 @@ from reshard import Reader
 
 from .binding import Binding
 from .overlap import is_foreign
-from .values import backing, bytes_of
+from .values import backing, bytes_of, storages
 
 
 class WeakTensor:
@@ -44,6 +44,18 @@ class SummedTensor(WeakTensor):
 
     def _checksum(self) -> int | None:
         return None if (tensor := self.get()) is None else zlib.crc32(bytes_of(tensor.cpu()).numpy().data)
+
+
+class Private:
+    """The host memory of some tensors that no other process can reach yet. It keeps none alive."""
+
+    def __init__(self, tensors: Iterable[torch.Tensor] = ()) -> None:
+        found = {it for tensor in tensors if tensor.is_cpu for it in storages(tensor)}
+        self._storages = [weakref.ref(it) for it in found if not it.is_shared()]
+
+    def has_become_shared(self) -> bool:
+        """Other processes may then write it, and no sums were kept to notice that by."""
+        return any((storage := it()) is not None and storage.is_shared() for it in self._storages)
 
 
 class Left(NamedTuple):
