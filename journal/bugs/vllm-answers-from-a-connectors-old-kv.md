@@ -10,6 +10,6 @@
 
 By its code, SGLang's flush also leaves a cache's storage. A load now clears HiCache's and LMCache's, and refuses FlexKV and external linkers. That has run only against a stand-in for the scheduler.
 
-**Test.** `test_a_kv_connector_must_confirm_that_it_has_dropped_its_cache`, in `python/tests/stacks/test_vllm_core.py`.
+**Test.** `test_an_allowed_kv_connector_must_still_confirm_that_it_has_dropped_its_cache`, in `python/tests/stacks/test_vllm_connectors.py`.
 
 **Cost.** An engine with such a connector takes no updates, unless its user pauses it with `clear_cache=false`.

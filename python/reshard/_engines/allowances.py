@@ -25,3 +25,13 @@ def refuse_unless_allowed(differences: Mapping[str, str], problem: str, advice: 
             f"{problem}: {'; '.join(refused.values())}. To mend that, {advice}. If the engine is meant to "
             f"serve it all the same, start it with {VARIABLE}={shlex.quote(' '.join([*allowed, *refused]))}"
         )
+
+
+def refuse_outside_cache(name: str, advice: str) -> None:
+    """Its operator may know that it serves one replica alone, and that a load empties it."""
+    problem = "this engine takes no version"
+    detail = (
+        f"the keys in {name} name no version, and another replica may fill it or a load may fail to empty "
+        "it, so answers could come from other weights"
+    )
+    refuse_unless_allowed({f"cache={name}": detail}, problem, advice)

@@ -24,6 +24,7 @@ def register() -> None:
         _labels,
         _openai,
         _pauses,
+        _prefills,
         _running,
         _scheduler,
         _serving,
@@ -37,6 +38,8 @@ def register() -> None:
     HookRegistry.register(_transposed.PROCESSING, _transposed.keep, HookType.AROUND)
     HookRegistry.register(_constants.DUMMY_START, _constants.save, HookType.BEFORE)
     HookRegistry.register(_warm_up.CAPTURING, _warm_up.watched, HookType.AROUND)
+    HookRegistry.register(_prefills.SENDING, _prefills.send, HookType.AFTER)
+    HookRegistry.register(_prefills.RECEIVING, _prefills.receive, HookType.AROUND)
     hook: Callable[..., object]
     for method, hook, kind in (
         ("scheduler.Scheduler.init_request_dispatcher", _scheduler.attach, HookType.AFTER),

@@ -288,6 +288,7 @@ class Rank:
             raise reshard.InvalidArgument(
                 "a KV cache in FlexKV or behind an external linker outlives its weights; serve without it"
             )
+        self.requests.check_storage()
 
     def _list(self, loaded: tuple[str, int, str] | None) -> None:
         self._loaded = loaded

@@ -10,6 +10,7 @@ from sglang.srt.disaggregation.utils import DisaggregationMode
 from sglang.srt.managers.mm_schedule import clear_mm_embedding_cache
 
 import reshard
+from reshard._engines.allowances import refuse_outside_cache
 
 
 class Requests:
@@ -42,6 +43,12 @@ class Requests:
 
     def computed_tokens(self) -> int:
         return sum(it.kv.kv_committed_len for it in self._all() if it.kv.holds_kv)
+
+    def check_storage(self) -> None:
+        """Another replica may fill it again, after `flush` has cleared it."""
+        if self._has_storage():
+            name = "LMCache" if self._scheduler.enable_lmcache else "HiCacheStorage"
+            refuse_outside_cache(name, "serve without LMCache and --hicache-storage-backend")
 
     def flush(self) -> None:
         """Drop all caches. No request may have any."""

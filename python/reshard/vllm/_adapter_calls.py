@@ -11,6 +11,7 @@ from typing import Any
 from vllm.entrypoints.openai.models.serving import OpenAIServingModels, create_error_response
 from vllm.v1.engine.async_llm import AsyncLLM
 from vllm.v1.engine.core import EngineCore
+from vllm.v1.engine.core_client import InprocClient
 from vllm.v1.engine.llm_engine import LLMEngine
 
 from reshard._engines.access import REFUSAL
@@ -18,12 +19,16 @@ from reshard._torch.peft.adapter_files import is_version
 
 from ._guard import is_called_by_a_stranger
 from ._patch import arguments_of, replace
+from ._slots import slots_of, with_failures
 from ._unloading import Unloading
 
 
 @functools.cache
 def extend_adapter_calls() -> None:
     replace(EngineCore, "add_lora", _add_in_turn)
+    replace(EngineCore, "add_request", _admit)
+    replace(EngineCore, "abort_requests", _abort)
+    InprocClient.get_output = with_failures(InprocClient.get_output)
     # vLLM would load a request's adapter in mid-step, where a wait stops the engine and a failure ends it.
     replace(LLMEngine, "add_lora", _add)
     replace(LLMEngine, "add_request", _add_first)
@@ -37,7 +42,7 @@ def _add_in_turn(core: Any, call: functools.partial[Any]) -> Any:
     """The workers fetch the version as an errand, while the core serves."""
     request = arguments_of(call)["lora_request"]
     if not is_version(request.lora_path):
-        return call()
+        return slots_of(core).add(call, request)
     answers = core.collective_rpc("reshard_add_adapter", args=(request,))
     if not isinstance(answers, Future):
         return True
@@ -52,6 +57,16 @@ def _add_in_turn(core: Any, call: functools.partial[Any]) -> Any:
 
     answers.add_done_callback(end)
     return added
+
+
+def _admit(core: Any, call: functools.partial[None]) -> None:
+    # Every request comes this way, and `arguments_of` is slow.
+    slots_of(core).admit(call.args[1], call)
+
+
+def _abort(core: Any, call: functools.partial[None]) -> None:
+    slots_of(core).abort(call.args[1])
+    call()
 
 
 def _add(engine: Any, call: functools.partial[Any]) -> Any:

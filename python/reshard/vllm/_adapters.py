@@ -15,6 +15,7 @@ from reshard._torch.peft.adapter_files import AdapterFiles, is_version
 
 from ._adapter_fit import check_adapter
 from ._ranks import of_all_ranks, on_all_ranks
+from ._served_base import fits_any
 
 
 class Adapters:
@@ -24,6 +25,8 @@ class Adapters:
         self._manager, self._engine = manager, engine
         #: By vLLM's id.
         self._kept: dict[int, AdapterFiles] = {}
+        #: The base's `changes` when each of those was last compared with it.
+        self._compared_at: dict[int, int] = {}
         #: Those that wait for other data-parallel engines, by id and path, each with vLLM's form of it.
         self._prepared: dict[tuple[int, str], tuple[AdapterFiles, Any]] = {}
         self._staged: AdapterFiles | None = None
@@ -52,6 +55,7 @@ class Adapters:
             files, self._loaded = self._check(request)
             self._prepared.pop((number, request.lora_path), None)
             self._replace(request, old, files)
+            self._compared_at[number] = self._engine.base.changes
             return True
         finally:
             self._close_unused(old, self._staged)
@@ -70,16 +74,25 @@ class Adapters:
             self._close_unused(prepared[0])
 
     def forget(self, number: int) -> None:
+        self._compared_at.pop(number, None)
         self._close_unused(self._kept.pop(number, None))
 
+    def fitting(self) -> list[int]:
+        """The ids of those that need no comparison with the present base."""
+        now = self._engine.base.changes
+        return [it for it, files in self._kept.items() if self._compared_at.get(it) == now or fits_any(files)]
+
     def _check(self, request: Any) -> tuple[AdapterFiles, Any]:
+        loaded, unplaced = None, set[str]()
         with on_all_ranks():
             self._engine._run(self.fetching(request))
             assert self._staged is not None
-            self._staged.check_settings([it.name for it in dataclasses.fields(PEFTHelper)])
-            prepared = self._prepared.get((request.lora_int_id, request.lora_path))
-            loaded = prepared[1] if prepared else self._from(self._staged, request)
-            unplaced = check_adapter(self._manager._adapter_manager, loaded, self._staged)
+            # Of one that is in its slot, only the base may have changed.
+            if self._staged is not self._kept.get(request.lora_int_id):
+                self._staged.check_settings([it.name for it in dataclasses.fields(PEFTHelper)])
+                prepared = self._prepared.get((request.lora_int_id, request.lora_path))
+                loaded = prepared[1] if prepared else self._from(self._staged, request)
+                unplaced = check_adapter(self._manager._adapter_manager, loaded, self._staged)
         if nowhere := set.intersection(*of_all_ranks(unplaced)):
             raise reshard.InvalidArgument(f"the engine has no layer that takes a LoRA for {min(nowhere)!r}")
         with on_all_ranks():

@@ -26,11 +26,12 @@ from reshard._engines.sequence import CATALOG_S, UNFINISHED
 from reshard.serving import Update
 
 from . import _running, _sequence
-from ._caches import clear_caches
 from ._front_ends import watch_front_ends
 from ._labels import watch_outputs
 from ._lockstep import DIFFERENT, Lockstep, Offer, Phase, digest
 from ._patch import arguments_of, replace
+from ._prefills import watch_prefills
+from ._slots import slots_of
 
 #: The workers' calls that may wait for the cluster.
 ERRANDS = {
@@ -68,7 +69,7 @@ UNSTAGED = "the servers that share this one's experts haven't staged the version
 @functools.cache
 def extend_core() -> None:
     """Change the engines that use this back end. Any other behaves as before."""
-    replace(EngineCore, "collective_rpc", lambda core, call: _updates(core).collective_rpc(call))
+    replace(EngineCore, "collective_rpc", _collective_rpc)
     replace(EngineCore, "pause_scheduler", lambda core, call: _updates(core).pause(call))
     replace(EngineCore, "sleep", lambda core, call: _updates(core).sleep(call))
     replace(EngineCore, "set_weight_version", _keep_label)
@@ -89,6 +90,11 @@ def _updates(core: Any) -> Updates:
             watch_front_ends(core.addresses.outputs, core._reshard_updates.note_front_ends)
     updates: Updates = core._reshard_updates
     return updates
+
+
+def _collective_rpc(core: Any, call: functools.partial[Any]) -> Any:
+    """With a connector, a core's constructor makes a call before it has a scheduler."""
+    return _updates(core).collective_rpc(call) if hasattr(core, "scheduler") else call()
 
 
 def _group(core: Any) -> Lockstep:
@@ -165,6 +171,7 @@ class Updates:
         self._id = uuid.uuid4().hex
         #: That of the engine's weights, once they aren't those that it started with.
         self.tag: str | None = None
+        watch_prefills(core.scheduler, lambda: self.tag)
         self._paused_with_caches = False
         #: What the next load does with running requests.
         self._running = "recompute"
@@ -184,8 +191,6 @@ class Updates:
         self._answered_at = 0.0
         #: The arguments of the last `reshard_rename`, which comes once a second, unless an update has since.
         self._named: list[Any] | None = None
-        #: The paths that each adapter's name has had, ending with its present one, and their fingerprints.
-        self._adapter_paths: dict[str, dict[str, set[str | None]]] = {}
         #: The calls that haven't ended, each with the future that the caller waits for.
         self._calls: deque[tuple[Iterator[float], Future[Any]]] = deque()
         self._wake: threading.Timer | None = None
@@ -395,7 +400,7 @@ class Updates:
     def _make(self, method: str, call: functools.partial[Any]) -> Any:
         self._loaded = self._named = None
         if method == "reshard_add_adapter":
-            return self._add_adapter(call, *arguments_of(call)["args"])
+            return slots_of(self._core).add(call, *arguments_of(call)["args"])
         if method not in WRITES:
             return call()
         recomputed = self._settle_requests() if method in LOADS else None
@@ -418,25 +423,9 @@ class Updates:
         keeps_caches = self._paused_with_caches and self._core.is_scheduler_paused()
         return None if keeps_caches else _running.recompute(self._core)
 
-    def _add_adapter(self, call: functools.partial[Any], request: Any) -> Any:
-        """The prefix cache goes by name and path. A request that outlives a swap spoils the old path's.
-
-        In another cluster, the same path is another version.
-        """
-        paths, path = self._adapter_paths.setdefault(request.lora_name, {}), request.lora_path
-        staged = set(self._ask("reshard_staged_adapter"))
-        is_present = list(paths.items())[-1:] == [(path, staged)] and None not in staged
-        if path in paths and not is_present:
-            clear_caches(self._core)
-        answers = call()
-        if not is_present:
-            _running.recompute_for_adapter(self._core, request.lora_int_id)
-        paths.pop(path, None)
-        paths[path] = staged
-        return answers
-
     def _relabel(self, *, has_old_caches: bool = True) -> None:
         self._loaded = None
+        slots_of(self._core).note_weights()
         tags = set(self._ask("reshard_label"))
         if tags != {None}:
             weights = weights_of(tags.pop()) if len(tags) == 1 else Weights("unknown")

@@ -12,7 +12,7 @@ from vllm.v1.request import RequestStatus
 
 import reshard
 
-from ._caches import clear_caches, keeping_connectors
+from ._caches import check_encoder_connector, clear_caches, keeping_connectors
 
 #: The scheduler's method that says whether a waiting request may start in this step.
 MAY_START = "_handle_blocked_waiting_request"
@@ -37,6 +37,7 @@ def keep(core: Any) -> int:
             f"with running=keep, {type(other).__name__} would give later requests what the old weights have "
             "computed; use recompute or finish"
         )
+    check_encoder_connector(scheduler.ec_connector)
     _end_steps(core)
     # A request in mid-prefill has no token that could name the old weights, so it begins again.
     unlabelled = [it for it in scheduler.running if not it.num_output_tokens]

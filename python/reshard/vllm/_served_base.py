@@ -22,9 +22,11 @@ from reshard._torch.peft.saved_base import Files, digests_in, files_of
 from reshard._torch.streams.weights import BATCH_BYTES, whole_tensors
 from reshard._torch.tensors.frozen import declared, is_within
 
-from ._ranks import of_all_ranks, place_in_replica
+from ._ranks import of_all_ranks, on_all_ranks, place_in_replica
 
 UNREAD = "they have changed during this call"
+#: In an allowance, these stand for a base that has no digests, and for every base.
+UNKNOWN, ANY = "unknown", "any"
 
 
 class _Checkpoint(NamedTuple):
@@ -80,12 +82,13 @@ class ServedBase:
         self._is_known = False
         #: This rank's digests, or why it has none.
         self._share: Digests | str = UNREAD
+        #: How often the weights have changed.
+        self.changes = 0
         self.take_from_vllm(is_checkpoint=True)
 
     def take_from_vllm(self, *, is_checkpoint: bool) -> None:
         """vLLM itself has loaded the checkpoint that its config now names, or else a caller's tensors."""
-        self._sources, self._share = [], UNREAD
-        self._is_known = is_checkpoint and self._config.load_config.load_format != "dummy"
+        self._change([], is_known=is_checkpoint and self._config.load_config.load_format != "dummy")
         if self._is_known:
             checkpoint = self._config.model_config.model, self._config.model_config.revision
             self._sources.append(_Source(_Checkpoint(*checkpoint, files_of(*checkpoint))))
@@ -94,44 +97,52 @@ class ServedBase:
         """The engine has loaded this version."""
         frozen = tuple(declared(info))
         older = (_Source(it.loaded, it.left_out | {frozen}) for it in self._sources if frozen)
-        self._sources = [*(it for it in older if not it.is_replaced()), _Source(_Version(url, model, info))]
-        self._is_known, self._share = True, UNREAD
+        kept = [it for it in older if not it.is_replaced()]
+        self._change([*kept, _Source(_Version(url, model, info))], is_known=True)
 
     def forget(self) -> None:
-        self._sources, self._is_known, self._share = list(self._sources), False, UNREAD
+        self._change(self._sources, is_known=False)
 
     def must_read_for(self, adapter: AdapterFiles) -> bool:
-        return isinstance(self._share, str) and bool(adapter.base_digests) and not is_allowed(_word(adapter))
+        return isinstance(self._share, str) and not fits_any(adapter)
 
     def read(self, timeout: float | None) -> None:
-        sources = self._sources
-        share = self._read(sources, timeout)
-        # Each change of the weights makes a new list.
-        if sources is self._sources:
+        changes = self.changes
+        share = self._read(self._sources, timeout)
+        if changes == self.changes:
             self._share = share
 
     def check(self, adapter: AdapterFiles) -> None:
         """All ranks call it, and come to the same verdict."""
-        word = _word(adapter)
-        found = of_all_ranks(None if is_allowed(word) else self._share)
+        found = of_all_ranks(None if fits_any(adapter) else self._share)
         if not (shares := [it for it in found if it is not None]):
             return
         if len(shares) < len(found):
-            raise reshard.InvalidArgument(f"only some of the engine's hosts have {word} in ${VARIABLE}")
+            raise reshard.InvalidArgument(
+                f"only some of the engine's hosts have {_word(adapter, ANY)} in ${VARIABLE}"
+            )
+        reasons = [it for it in shares if isinstance(it, str)]
+        ours = {name: it for share in shares if not isinstance(share, str) for name, it in share.items()}
         if not adapter.base_digests:
             problem, detail = "doesn't name its base model", f"it has no {BASE_DIGESTS}"
             advice = 'publish it with a Publisher and names="checkpoint"'
-        elif reasons := [it for it in shares if isinstance(it, str)]:
+        elif reasons:
             problem, detail = "can't be compared with the engine's weights", reasons[0]
             advice = "update the engine to a version of the adapter's base first"
         else:
-            ours = {name: it for share in shares if not isinstance(share, str) for name, it in share.items()}
             theirs = parsed(adapter.base_digests, f"adapter {adapter.path}")
             if not (names := list(lacking(theirs, ours, by_name=True))):
                 return
             problem, detail = "was trained on another base model", f"one {listed(names)}"
             advice = "train it on the engine's base model, or update that first"
-        refuse_unless_allowed({word: detail}, f"adapter {adapter.path} {problem}", advice)
+        sums = sorted((name, it.shape, it.dtype, it.sums[it.dtype]) for name, it in ours.items())
+        word = _word(adapter, UNKNOWN if reasons else _hash(repr(sums)))
+        with on_all_ranks():
+            refuse_unless_allowed({word: detail}, f"adapter {adapter.path} {problem}", advice)
+
+    def _change(self, sources: list[_Source], *, is_known: bool) -> None:
+        self._sources, self._is_known, self._share = sources, is_known, UNREAD
+        self.changes += 1
 
     def _read(self, sources: list[_Source], timeout: float | None) -> Digests | str:
         if not self._is_known:
@@ -144,6 +155,15 @@ class ServedBase:
         return share
 
 
-def _word(adapter: AdapterFiles) -> str:
-    """It doesn't depend on an adapter's own tensors, or on how its trainer was sharded."""
-    return f"base={hashes_of({'': adapter.base_digests})[''] if adapter.base_digests else 'unknown'}"
+def fits_any(adapter: AdapterFiles) -> bool:
+    """Whether the operator lets it serve on whatever the engine loads."""
+    return is_allowed(_word(adapter, ANY))
+
+
+def _word(adapter: AdapterFiles, served: str) -> str:
+    """It names two bases, and doesn't depend on an adapter's own tensors, or on any sharding."""
+    return f"base={_hash(adapter.base_digests) if adapter.base_digests else UNKNOWN}:{served}"
+
+
+def _hash(contents: bytes | str) -> str:
+    return hashes_of({"": contents})[""]

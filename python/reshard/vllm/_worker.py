@@ -50,6 +50,7 @@ def extend_worker() -> None:
     replace(Worker, "wake_up", _wake_up)
     Worker.reshard_add_adapter = _add_adapter
     Worker.reshard_staged_adapter = staged_fingerprint
+    Worker.reshard_fitting_adapters = lambda worker: adapters_of(worker).fitting()
     Worker.reshard_prepare_adapter = _prepare_adapter
     Worker.reshard_unprepare_adapter = lambda worker, it: adapters_of(worker).unprepare(LoRARequest(*it))
     Worker.reshard_format = lambda worker: worker.weight_transfer_engine.format()

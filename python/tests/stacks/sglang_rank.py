@@ -94,6 +94,7 @@ def attach(runner, on_gpu: bool = False) -> None:
     now.learning.start()
     scheduler = mock.MagicMock(tp_worker=SimpleNamespace(model_runner=runner), draft_worker=now.draft_worker)
     scheduler.weight_updater._session = None
+    scheduler.enable_hicache_storage = scheduler.enable_lmcache = False
     now.rank, now.model = Rank(scheduler), runner.model
     now.addresses = [it.data_ptr() for it in now.model.parameters()]
 

@@ -46,11 +46,11 @@ def server(cluster, tmp_path_factory):
     save(dense(0), plain)
     with reshard.connect() as store:
         Publisher(store, "fp8-base", dense(0), names="checkpoint", quantize="fp8-block").publish().wait()
-        # A quantised checkpoint is not the trainer's base, so the operator must allow that.
+        # A quantised checkpoint is not the trainer's base, so the operator must allow that, for updates too.
         words = []
         for adapter in (lora(0), lora(0, target_modules=["lm_head"])):
             with AdapterFiles(store, publish(store, "of-fp8-base", adapter), None) as files:
-                words.append(_served_base._word(files))
+                words.append(_served_base._word(files, _served_base.ANY))
     subprocess.run([*COMMAND, "export", "fp8-base", quantised], check=True)
     options = ["--tokenizer", plain, "--tensor-parallel-size", "2", "--enable-lora", "--max-cpu-loras", "2"]
     options.append("--enable-lora-embedding-modules")
@@ -146,8 +146,13 @@ def test_a_path_keeps_what_was_cached_for_it_only_while_it_is_the_same_version(
         server.post("shutdown_weight_transfer_engine")
 
 
-def test_a_return_to_an_earlier_version_drops_what_was_cached_for_it(server, store, model):
+@pytest.mark.parametrize("is_folder", [False, True])
+def test_a_return_to_an_earlier_version_drops_what_was_cached_for_it(
+    server, store, model, tmp_path, is_folder
+):
     first, second = (publish(store, model, lora(seed)) for seed in (1, 2))
+    if is_folder:
+        lora(2).save_pretrained(second := tmp_path)
     before = hits(server)
     for path in (first, second, first):
         assert load(server, model, path) is None
@@ -271,11 +276,19 @@ def test_an_adapters_base_must_be_the_checkpoint_and_then_the_last_update(
         assert re.search(
             r"another base model.*1\.mlp\.up_proj.*RESHARD_ALLOW=base=", load(server, "other", new)
         )
-        engine = trainers.engine(0, server.url, f"{model}-base", flipped(dense(0)))
+        before, base = cached_answer(server, "tutor"), dense(0)
+        engine = trainers.engine(0, server.url, f"{model}-base", base)
+        engine.send_weights()
+        assert cached_answer(server, "tutor") == before
+
+        flipped(base)
         engine.send_weights()
         engine.shutdown()
+        with pytest.raises(requests.HTTPError) as refusal:
+            answer(server, "tutor")
+        assert "another base model" in refusal.value.response.text
         assert "another base model" in load(server, "other", old)
-        assert load(server, "other", new) is None
+        assert [load(server, it, new) for it in ("other", "tutor")] == [None, None]
         assert cached_answer(server, "tutor") == cached_answer(server, "other") != cached_answer(server)
 
         def check_takes_only(sound, wrong):
@@ -329,10 +342,15 @@ def test_a_request_brings_its_adapter_and_a_wrong_one_fails_that_request_alone(
 
         llm.init_weight_transfer_engine({"init_info": {"model": f"{model}-base"}})
         publish(store, f"{model}-base", lora(2).merge_and_unload())
+        llm.sleep(level=0)
+        llm.enqueue("5 17", lora_request=LoRARequest("1", 1, path))
         llm.start_weight_update()
         llm.update_weights({"update_info": {"version": 1}})
         llm.finish_weight_update()
+        llm.wake_up(["scheduling"])
+        assert [it.outputs[0].finish_reason for it in llm.wait_for_completion()] == ["error"]
         assert generate(5, folded)
+        assert not generate(1, path)
 
         llm.start_weight_update()
         llm.update_weights(
@@ -351,6 +369,28 @@ def test_a_request_brings_its_adapter_and_a_wrong_one_fails_that_request_alone(
             generate(6, path)
     finally:
         llm.llm_engine.engine_core.shutdown()
+
+
+def test_an_allowance_covers_an_adapter_on_one_base(store, model, monkeypatch):
+    monkeypatch.setattr(_served_base, "on_all_ranks", contextlib.nullcontext)
+    monkeypatch.setattr(_served_base, "of_all_ranks", lambda it: [it])
+    monkeypatch.setattr(_served_base, "place_in_replica", lambda: (0, 1))
+    base = _served_base.ServedBase(SimpleNamespace(load_config=SimpleNamespace(load_format="dummy")))
+
+    def check_on(seed):
+        publish(store, f"{model}-base", dense(seed))
+        base.take(None, f"{model}-base", store.info(f"{model}-base"))
+        if base.must_read_for(files):
+            base.read(None)
+        base.check(files)
+
+    with AdapterFiles(store, publish(store, model, lora(1)), None) as files:
+        with pytest.raises(reshard.InvalidArgument) as refusal:
+            check_on(1)
+        monkeypatch.setenv("RESHARD_ALLOW", str(refusal.value).partition("RESHARD_ALLOW=")[2])
+        check_on(1)
+        with pytest.raises(reshard.InvalidArgument, match="another base model"):
+            check_on(2)
 
 
 def test_a_worker_loads_each_version_of_an_adapter_once(store, model, monkeypatch):

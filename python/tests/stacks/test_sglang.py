@@ -3,6 +3,7 @@
 import asyncio
 import copy
 import json
+import pkgutil
 import re
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -13,7 +14,9 @@ import pytest
 import requests
 import torch
 from conftest import COMMAND
+from sglang.srt.disaggregation.utils import MetadataBuffers
 from sglang.srt.managers import io_struct
+from sglang.srt.utils.weight_versions import compute_weight_version_spans
 from starlette.applications import Starlette
 from starlette.middleware import Middleware
 from starlette.responses import PlainTextResponse
@@ -22,8 +25,8 @@ from starlette.testclient import TestClient
 from test_following import until
 
 import reshard
-from reshard._engines.least_step import Weights
-from reshard.sglang import _openai, _pauses, _rank
+from reshard._engines.least_step import Weights, weights_of
+from reshard.sglang import _openai, _pauses, _prefills, _rank
 from reshard.sglang._calls import ReshardCall
 from reshard.sglang._running import Requests
 from reshard.sglang._serving import Replica
@@ -352,6 +355,42 @@ def test_a_kv_caches_storage_must_confirm_that_it_is_cleared(rank):
     rank._scheduler.tree_cache.clear_storage_backend.return_value = False
     with pytest.raises(reshard.Unavailable, match="storage"):
         rank.clear(["policy", 1, "it", None, None, 60])
+
+
+def test_a_kv_caches_storage_must_be_allowed(rank, monkeypatch):
+    memory = SimpleNamespace(enable_flexkv=False, enable_unified_cache_external_linker=False)
+    monkeypatch.setattr(_rank, "get_memory", lambda: memory)
+    rank._scheduler.weight_updater._session, rank._scheduler.enable_lmcache = None, False
+    with pytest.raises(reshard.InvalidArgument, match="RESHARD_ALLOW=cache=HiCacheStorage"):
+        rank._check_writable()
+    monkeypatch.setenv("RESHARD_ALLOW", "cache=HiCacheStorage")
+    rank._check_writable()
+
+
+@pytest.mark.parametrize(
+    ("prefilled_by", "spans"),
+    [
+        (Weights("2", 20, 20, model="policy"), [("2", 20, 0, 4)]),
+        (Weights("1", 0, 0, model="policy"), [("1", 0, 0, 1), ("2", 20, 1, 4)]),
+        (Weights("2", 20, 20, model="other"), [("unknown", None, 0, 1), ("2", 20, 1, 4)]),
+        (Weights("default"), [("unknown", None, 0, 1), ("2", 20, 1, 4)]),
+    ],
+)
+def test_a_decoder_names_the_version_that_has_prefilled(monkeypatch, prefilled_by, spans):
+    """The transfer itself needs GPUs, so both servers have the same buffers."""
+    assert all(map(pkgutil.resolve_name, (_prefills.SENDING, _prefills.RECEIVING)))
+    buffers, own = MetadataBuffers(2, 8, torch.float32, 1), Weights("2", 20, 20, model="policy")
+    req = SimpleNamespace(metadata_buffer_index=1, output_ids=[], weight_version_events=[])
+    buffers.bootstrap_room[1, 0] = 7
+    monkeypatch.setattr(_prefills, "_present", iter([prefilled_by, own]).__next__)
+    _prefills.send(None, buffers, req)
+    queue, waiting = (
+        SimpleNamespace(metadata_buffers=buffers),
+        SimpleNamespace(req=req, metadata_buffer_index=1),
+    )
+    _prefills.receive(lambda *_: req.output_ids.append(5), queue, waiting)
+    found = compute_weight_version_spans(req.weight_version_events, own.tag(), 4)
+    assert [(*weights_of(it.version)[:2], it.start, it.end) for it in found] == spans
 
 
 def test_all_questions_that_come_during_a_step_go_in_one_message():

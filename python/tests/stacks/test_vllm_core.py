@@ -1,21 +1,20 @@
 """When a core refuses to load. A stand-in takes the states that no engine on CPUs gets into."""
 
-import contextlib
 import functools
+from concurrent.futures import Future
 from unittest import mock
 
 import pytest
-from vllm.distributed.kv_transfer.kv_connector.v1.example_connector import ExampleConnector
-from vllm.distributed.kv_transfer.kv_connector.v1.multi_connector import MultiConnector
+from vllm.lora.request import LoRARequest
 from vllm.v1.core.sched.interface import PauseState
 from vllm.v1.core.sched.scheduler import Scheduler
 from vllm.v1.engine.core import EngineCoreProc
 from vllm.v1.request import RequestStatus
 
 import reshard
-from reshard.vllm._caches import clear_caches
 from reshard.vllm._core import Updates
 from reshard.vllm._running import Finishing, recompute
+from reshard.vllm._slots import Slots
 
 
 @pytest.mark.parametrize(("resets", "refusal"), [(True, None), (False, reshard.Unavailable)])
@@ -84,23 +83,18 @@ def test_an_idle_core_answers_for_its_workers_only_for_a_while():
     assert asked == [100, 110]
 
 
-def connector(kind=ExampleConnector, **members):
-    return object.__new__(type(kind.__name__, (kind,), members))
-
-
-@pytest.mark.parametrize("is_one_of_several", [False, True])
-@pytest.mark.parametrize(
-    ("members", "outcome"),
-    [
-        ({}, pytest.raises(reshard.InvalidArgument, match="ExampleConnector has no reset_cache")),
-        ({"reset_cache": lambda _: None}, pytest.raises(reshard.Unavailable)),
-        ({"reset_cache": lambda _: True}, None),
-    ],
-)
-def test_a_kv_connector_must_confirm_that_it_has_dropped_its_cache(members, outcome, is_one_of_several):
-    core, it = mock.Mock(), connector(**members)
-    several = connector(MultiConnector, _connectors=[connector(reset_cache=lambda _: True), it])
-    core.scheduler.get_kv_connector.return_value = several if is_one_of_several else it
-    with outcome or contextlib.nullcontext():
-        clear_caches(core)
-    assert core.reset_encoder_cache.called == (outcome is None)
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_requests_wait_for_one_comparison_of_their_adapter(is_replaced):
+    core, admitted = mock.Mock(EngineCoreProc, model_executor=mock.Mock()), []
+    core.add_lora.return_value, core.model_executor.collective_rpc.return_value = Future(), ["fingerprint"]
+    slots, old = Slots(core), LoRARequest("tutor", 1, "reshard:tutor@1")
+    for name in ("first", "aborted", "last"):
+        request = mock.Mock(request_id=name, lora_request=old, abort_immediately=False)
+        slots.admit(request, functools.partial(admitted.append, name))
+    slots.abort(["aborted"])
+    if is_replaced:
+        slots.add(lambda: True, LoRARequest("tutor", 1, "reshard:tutor@2"))
+    assert core.add_lora.call_count == 1 and not admitted
+    core.add_lora.return_value.set_exception(reshard.InvalidArgument("another base"))
+    failed = [it.args[0][0] for it in core._send_finish_outputs_to_client.call_args_list]
+    assert (admitted, failed) == ((["first", "last"], []) if is_replaced else ([], ["first", "last"]))
