@@ -83,3 +83,13 @@ def test_the_status_names_a_stagers_hung_spill_disk(make_cluster):
         return ran.returncode and '/spill" on stager' in ran.stdout + ran.stderr
 
     until(is_named, "the status to name the folder")
+
+
+def test_a_neighbour_that_has_loaded_makes_no_small_fetch_full(make_cluster):
+    cluster, size = make_cluster(["voter", "store", "stager"]), 4 << 20
+    (host := cluster.hosts[2]).flags = ["--stage-memory", "4MiB", "--spill-disk", "0"]
+    publish(cluster.up().connect(), "m", 7, size)
+    large, small = open_reader(host, size), Remote(host)
+    small(READER.format(size=1024).replace("out)]", "out, offset=(0,))]"))
+    assert large("reader.load()") == "1"
+    assert small("reader.fetch(), set(out.tolist())") == "(1, {7})"

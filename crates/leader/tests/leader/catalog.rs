@@ -135,6 +135,16 @@ fn a_logged_pin_that_is_spelled_like_a_step_never_comes_to_mean_another_version(
 }
 
 #[test]
+fn a_logged_pin_that_is_spelled_like_a_padded_step_keeps_its_version() {
+    let mut subject = Subject::with_versions(1);
+    subject.pin(1, "step:0004").unwrap();
+    subject.publish(PublishOptions { step: Some(4), ..Default::default() }).unwrap();
+    let resolve = |name| subject.catalog.models[MODEL].resolve(&Selector::named(name).unwrap());
+    assert_eq!([resolve("step:0004"), resolve("step:4")], [Ok(1), Ok(2)]);
+    assert_refused(resolve("step:+4"), NotFound, "step:+4");
+}
+
+#[test]
 fn retention_keeps_the_newest() {
     let mut subject = Subject::with_versions(6);
     assert_eq!((subject.stored(), subject.dead(1)), (vec![3, 4, 5, 6], vec![0, 1]));

@@ -13,7 +13,7 @@ use std::{
 use futures::future::join_all;
 use parking_lot::Mutex;
 use reshard_base::{Error, NodeId, Result};
-use reshard_wire::message::{Heartbeat, PeerRequest, PeerResponse};
+use reshard_wire::message::Heartbeat;
 use tokio::time::{sleep, timeout};
 
 use super::passing::Routes;
@@ -70,8 +70,7 @@ impl Callbacks {
     }
 
     async fn answers(&self, (id, address): &Caller) -> bool {
-        let answer = timeout(CALL_DEADLINE, self.routes.ask(address, PeerRequest::Stats)).await;
-        matches!(answer, Ok(Ok(PeerResponse::Stats(stats))) if stats.id == *id)
+        timeout(CALL_DEADLINE, self.routes.find(*id, address)).await == Ok(true)
     }
 }
 

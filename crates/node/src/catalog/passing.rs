@@ -2,9 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use reshard_base::{
-    Error, Result, Stamp,
+    Error, NodeId, Result, Stamp,
     timing::{ATTEND_PATIENCE, PATIENCE},
     wire::{decode, encode},
 };
@@ -12,7 +13,7 @@ use reshard_net::{Address, Lane, Load};
 use reshard_raft::Leadership;
 use reshard_session::expect;
 use reshard_session::{Callee, CatalogCall, CatalogReply, Errand, Session, Signed, call_voter, patience_for};
-use reshard_wire::message::{CatalogResponse, DataRequest, PeerRequest, Request, StoreRequest};
+use reshard_wire::message::{CatalogResponse, DataRequest, PeerRequest, PeerResponse, Request, StoreRequest};
 
 use super::{CatalogServer, Traffic, frame_bytes};
 
@@ -25,11 +26,13 @@ pub(super) struct Routes {
     traffic: Arc<Traffic>,
     /// By a node's address, the voter that passed its last heartbeat on.
     detours: Mutex<BTreeMap<String, String>>,
+    /// By the address of a store that this leader can't connect to, a voter that can.
+    proxies: Mutex<BTreeMap<String, String>>,
 }
 
 impl Routes {
     pub fn new(session: Arc<Session>, traffic: Arc<Traffic>) -> Self {
-        Self { session, traffic, detours: Mutex::default() }
+        Self { session, traffic, detours: Mutex::default(), proxies: Mutex::default() }
     }
 
     /// Notes which way a node's heartbeat came.
@@ -44,11 +47,40 @@ impl Routes {
         }
     }
 
-    /// Makes one exchange with a node, by the way that its heartbeats come.
+    /// Makes one exchange with a node, by the way that last reached it, or else that its heartbeats come.
     pub async fn ask<R: Request>(&self, address: &str, request: R) -> Result<R::Response> {
-        let Some(voter) = self.detours.lock().get(address).cloned() else {
-            return self.ask_directly(address, &request).await;
+        let proxy = self.proxies.lock().get(address).cloned();
+        self.ask_through(proxy.or_else(|| self.detours.lock().get(address).cloned()), address, request).await
+    }
+
+    /// Whether the store with this id answers at this address. A link may be broken in only one direction, so if the way of
+    /// its heartbeats fails, the other voters are tried.
+    pub async fn find(&self, id: NodeId, address: &str) -> bool {
+        let try_way = async |voter: Option<String>| {
+            let answer = self.ask_through(voter.clone(), address, PeerRequest::Stats).await;
+            matches!(answer, Ok(PeerResponse::Stats(stats)) if stats.id == id).then_some(voter)
         };
+        let usual = self.detours.lock().get(address).cloned();
+        let is_usual = try_way(usual).await.is_some();
+        let voters = if is_usual { Vec::new() } else { self.session.sighting().borrow().voters.clone() };
+        let mut tries = FuturesUnordered::from_iter(voters.into_iter().map(Some).map(try_way));
+        while let Some(tried) = tries.next().await {
+            if let Some(voter) = tried.flatten() {
+                self.proxies.lock().insert(address.to_owned(), voter);
+                return true;
+            }
+        }
+        self.proxies.lock().remove(address);
+        is_usual
+    }
+
+    async fn ask_through<R: Request>(
+        &self,
+        voter: Option<String>,
+        address: &str,
+        request: R,
+    ) -> Result<R::Response> {
+        let Some(voter) = voter else { return self.ask_directly(address, &request).await };
         let connection =
             self.session.endpoint.call(&Address::Tcp(voter), Lane::Catalog, Load::MESSAGES, PATIENCE).await?;
         let errand = Errand::AskNode { address: address.to_owned(), request: Box::new(request.into()) };
@@ -146,16 +178,24 @@ impl CatalogServer {
             DataRequest::Peer(request @ PeerRequest::Stats) => {
                 encode(&self.routes.ask_directly(address, request).await?)
             }
-            DataRequest::Store(
-                request @ (StoreRequest::Witness
-                | StoreRequest::Confirm { .. }
-                | StoreRequest::ReadBack { .. }
-                | StoreRequest::Forecast { .. }
-                | StoreRequest::Repair { .. }),
-            ) => encode(&self.routes.ask_directly(address, request).await?),
+            DataRequest::Store(request) if is_leaders(request) => {
+                encode(&self.routes.ask_directly(address, request).await?)
+            }
             _ => return Err(Error::invalid("a voter passes on only the leader's questions")),
         };
         Ok(CatalogResponse::Answer(answer.into()))
+    }
+}
+
+/// Every request is named, so that a new one of the leader's can't be forgotten.
+fn is_leaders(request: &StoreRequest) -> bool {
+    use StoreRequest::*;
+    match request {
+        Witness | Confirm { .. } | ReadBack { .. } | Forecast { .. } | Repair { .. } | Archive { .. } => true,
+        Put { .. } | CatchUp { .. } | Ancestry(_) | Survey { .. } | CountHops { .. } => false,
+        ReadDelta(_) | ReadScraps { .. } | ReadChunk { .. } | ReadChunkScraps { .. } | ReadExtent { .. } => {
+            false
+        }
     }
 }
 

@@ -403,6 +403,15 @@ impl Read<'_> {
         let mut rest = views.whole_with(*waiter, *lag, publish, is_dense);
         rest.retain(|other| other.hash() == view.hash() || covering(other).is_none());
         let demand = views.demand_of(&rest).expect("the view is among them");
-        stages.open_for(publish, layout, (&demand, &rest), need)
+        match stages.open_for(publish, layout, (&demand, &rest), need) {
+            // The others were only guessed to want it.
+            Err(error)
+                if error.kind == ErrorKind::Full && need == Need::ImpatientReader && rest.len() > 1 =>
+            {
+                let own = [view];
+                stages.open_for(publish, layout, (&Demand::of_host(&own), &own), need)
+            }
+            staging => staging,
+        }
     }
 }

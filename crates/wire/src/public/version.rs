@@ -37,10 +37,11 @@ impl FromStr for Selector {
 }
 
 impl Selector {
-    /// A step, spelled as `step:60`, or else a pin's name.
+    /// A step, spelled as `step:60`, or else a pin's name. A pin from before release 0.7 may be `step:0060`.
     pub fn named(name: &str) -> Result<Self> {
-        match name.strip_prefix(STEP_PREFIX).map(str::parse) {
-            Some(Ok(step)) => Ok(Self::Step(step)),
+        match name.strip_prefix(STEP_PREFIX).map(str::parse::<i64>) {
+            Some(Ok(step)) if name == format!("{STEP_PREFIX}{step}") => Ok(Self::Step(step)),
+            Some(Ok(_)) => Ok(Self::Pin(name.to_owned())),
             Some(Err(_)) => Err(Error::invalid(format!(
                 "{name:?} names no step; write {STEP_PREFIX} and then a whole number, such as {STEP_PREFIX}60"
             ))),
