@@ -212,7 +212,8 @@ def test_a_server_with_deep_gemm_asks_for_scales_that_it_leaves_as_they_are(
     with mock.patch.object(_questions, "_ask", return_value=answers):
         served = _questions.served_format(None, None)["quantize"]
 
-    for quantize, is_kept in ((BLOCKS, False), (served, True), ("fp8-block", True)):
+    floats = BLOCKS | {"scale_fmt": "float"}
+    for quantize, is_kept in ((floats, False), (BLOCKS, True), (served, True), ("fp8-block", True)):
         version = publish(dense(1), quantize=quantize)
         if quantize == "fp8-block":
             ranks.run(rank.boot, export(version), {"model": model})
