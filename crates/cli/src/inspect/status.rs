@@ -121,9 +121,9 @@ pub async fn once_saved(
         sleep(POLL).await;
         status = store.status(client.timeout()).await?;
     }
-    // A version that is no longer unsaved may be lost.
+    // A version that is no longer unsaved may be lost. One that awaits a dead rack mustn't hold up the drain of that rack.
     for (model, version) in awaited.difference(&status.unsaved.iter().map(name).collect()) {
-        match store.wait_saved(model, *version, client.timeout()).await {
+        match store.wait_read_back(model, *version, client.timeout()).await {
             Err(error) if error.kind != ErrorKind::NotFound => return Ok((status, Err(error))),
             _ => {}
         }
