@@ -21,6 +21,7 @@ from reshard._engines.follower import Follower
 from reshard._engines.listing import RankListing
 from reshard._engines.live import Caches, LiveFollower
 from reshard._engines.sequence import ask_catalog
+from reshard._torch.tensors.kept import KeptParts
 from reshard.serving import Update
 
 from . import _constants
@@ -42,6 +43,7 @@ class Rank:
     Attributes:
         reported: The model, the number and the fingerprint of its version. A load counts only once its pause
             has ended, so that a follower finishes one whose HTTP process has died.
+        kept: What versions have done to the parts that others leave out as frozen.
     """
 
     def __init__(self, scheduler: Any) -> None:
@@ -51,7 +53,7 @@ class Rank:
         self._loaded: tuple[str, int, str] | None = None
         self._scheduler, self._served = scheduler, Served(scheduler.tp_worker.model_runner)
         self._models = models_of(scheduler)
-        self._caches = Caches(self._models)
+        self._caches, self.kept = Caches(self._models), KeptParts()
         #: The model that the rank reads and the follower's cluster, with the connection.
         self._session: tuple[tuple[str, str | None], reshard.Store] | None = None
         self._load: Load | None = None
@@ -157,6 +159,7 @@ class Rank:
     def _fill(
         self, store: reshard.Store, follower: Follower, load: Load, info: reshard.Info, update: Update
     ) -> int:
+        self.kept.check(update.model, info, load.kept)
         deadline = Deadline(update.timeout, TRANSFER_TIMEOUT)
         follower.ahead = "pull" if update.pin is None else "nothing"
         try:
@@ -213,7 +216,8 @@ class Rank:
         load, follower, info = self._ready(update := Update(*fields))
         self._list(None)
         self._scheduler.wait_for_launched_forward()
-        self._write(load, follower, info)
+        with self.kept.writing(update.model, info, load.kept, self._served.runner.model.state_dict):
+            self._write(load, follower, info)
         follow_the_head(self._scheduler)
         note_load(update.model, str(update.version), update.step)
         self._scheduler.record_weight_version_change(str(update.version))
@@ -222,6 +226,8 @@ class Rank:
     def forget_weights(self, *, are_gone: bool = False) -> None:
         """For when the model gets weights that are no version's."""
         self._served.is_void |= are_gone
+        if are_gone:
+            self.kept.forget()
         for it in self._models if are_gone else ():
             _constants.save(it)
         self._was_disturbed = True

@@ -42,6 +42,8 @@ def notice(scheduler: Any, request: Any) -> None:
     """Forget the version before SGLang changes the weights by itself."""
     if isinstance(request, OVERWRITING):
         scheduler.reshard.rank.forget_weights()
+        if isinstance(request, io_struct.UpdateWeightFromDiskReqInput):
+            scheduler.reshard.rank.kept.forget()
     elif isinstance(request, io_struct.ContinueGenerationReqInput):
         scheduler.reshard.rank.requests.dropped_tokens = 0
     elif isinstance(request, io_struct.CheckWeightsReqInput) and request.action == "reset_tensors":

@@ -335,7 +335,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         self.void.update(_frozen.outside(self.model, but_for))
         self._loaded, self.label, self.step = None, "unknown", None
         self.base.forget()
-        self._kept.forget()
+        self._kept.forget(but_for)
         self.listing.set(None)
         self.void_map()
 

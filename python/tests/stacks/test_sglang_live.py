@@ -15,6 +15,7 @@ import reshard
 from reshard.torch import Publisher
 
 from . import sglang_rank as rank
+from .frozen import without
 from .models import deepseek, falcon_h1, gpt_oss, llama, mixture, nudge, qwen3
 
 pytestmark = [pytest.mark.xdist_group("sglang-live"), pytest.mark.filterwarnings("ignore")]
@@ -255,6 +256,26 @@ def test_frozen_parts_are_refused_only_once_their_memory_is_lost(
     with Publisher(store, whole := f"{model}-whole", trainer, names="checkpoint") as publisher:
         (engine := Following(run, publisher, whole, tmp_path)).step()
         assert engine.is_exact()
+
+
+def test_a_rollback_never_keeps_a_later_versions_frozen_part(run, store, model, tmp_path):
+    (start := llama(0, tie_word_embeddings=False).bfloat16()).save_pretrained(tmp_path)
+    run(rank.boot, tmp_path)
+
+    def load(version):
+        run(rank.load, run(rank.stage, model, version))
+
+    def publish(trainer):
+        with Publisher(store, model, trainer, names="checkpoint") as publisher:
+            return publisher.publish().wait()
+
+    load(frozen := without(store, model, restoring := publish(start), ["model.embed_tokens"]))
+    load(publish(llama(1, tie_word_embeddings=False).bfloat16()))
+    with pytest.raises(reshard.InvalidArgument, match="out as frozen, but version 3 has put other values"):
+        load(frozen)
+    load(restoring)
+    load(frozen)
+    assert run(rank.unlike_a_cold_start, tmp_path) == []
 
 
 @pytest.mark.parametrize("from_the_store", [False, True])

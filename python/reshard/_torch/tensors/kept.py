@@ -9,12 +9,13 @@ from __future__ import annotations
 import contextlib
 import itertools
 import zlib
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 
 import torch
 
 from reshard import Info, InvalidArgument
 
+from .frozen import is_within
 from .values import backing, bytes_of
 
 #: A trained tensor differs within so many elements, so the rest needn't leave its device.
@@ -25,11 +26,7 @@ class KeptParts:
     """One rank's. Everywhere, `kept` are its own names for the tensors that a version leaves as they are."""
 
     def __init__(self) -> None:
-        self.forget()
-
-    def forget(self, model: str | None = None) -> None:
-        """For when the reader gets other weights than a version's, or goes on to another model."""
-        self._model = model
+        self._model: str | None = None
         #: What the last version has kept, and the sums of such tensors from before one first wrote them.
         self._last: frozenset[str] = frozenset()
         self._sums: dict[str, list[int] | None] = {}
@@ -37,6 +34,13 @@ class KeptParts:
         self._changed: dict[str, int] = {}
         #: The last version to keep each set of tensors, oldest first.
         self._writers: dict[frozenset[str], Info] = {}
+
+    def forget(self, but_for: Collection[str] = ()) -> None:
+        """For when the reader loses its weights, or gets others than a version's, except in these modules."""
+        self._last = frozenset(it for it in self._last if is_within(it, but_for))
+        self._sums = {name: it for name, it in self._sums.items() if is_within(name, but_for)}
+        self._changed = {name: it for name, it in self._changed.items() if is_within(name, but_for)}
+        self._writers = self._writers if but_for else {}
 
     def check(self, model: str, info: Info, kept: frozenset[str]) -> None:
         """Refuse a version that would be mixed with another. It touches no tensor."""
@@ -61,7 +65,8 @@ class KeptParts:
     ) -> Iterator[None]:
         """The block writes the version. Tensors are read only if a part that was frozen is written."""
         if model != self._model:
-            self.forget(model)
+            self._model = model
+            self.forget()
         if thawed := self._last - kept - self._sums.keys():
             own = tensors()
             self._sums |= {name: list(_sums(own[name])) if name in own else None for name in thawed}
