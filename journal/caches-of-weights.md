@@ -29,6 +29,31 @@ The followed pass is an extra one, whose result is dropped. Following SGLang's o
 A map that has failed isn't learned again until a restart. That goes for a failed check, a value that the loader decides by, replaced memory, and an attribute that the reload resets. The doubling wait between tries is gone.
 A flag or a count that the reload leaves alone still costs one reload and one more learning, and not the map. `RESHARD_MAPS=0` turns maps off.
 
+## The sweep
+
+`python/tests/stacks/answers.py` starts an engine from a checkpoint and as a dummy, and has it answer before and after each load. Each answer must equal a cold start's of that version, bit for bit.
+CI runs a dense model, a mixture, a vision model, a pooling model and a reward model in each engine. One wider run added a tiny model of each of transformers' generating families that the engine has a class for.
+Those were asked only for text, on one rank, in bf16 and without compilation. SGLang took three versions, and vLLM two.
+
+| Models | vLLM 0.36 | SGLang 1.0.1 |
+|---|---|---|
+| Exact answers, and a map throughout | 102 | 43 |
+| Exact tensors and a map, where the engine can't compute on CPUs | | 16 |
+| Exact answers, with no map after the second version | | 2 |
+| Refused, with the tensor's name | | 6 |
+| Wrong | 0 | 0 |
+| The tiny model has no cold start here, or answers all versions alike | 50 | 50 |
+
+- Apertus and Mllama have trained tensors of one element, which SGLang's loader reads into Python. They change in each version, so learning again would have gained nothing.
+- The checkpoints that transformers saves of Llama 4's text model, PaddleOCR-VL and two Qwen3.5 families leave a matrix of SGLang's model unfilled, in a cold start too. Whether their makers' checkpoints do wasn't tried.
+- GLM-OCR and Zaya are refused only after a dummy start without a checkpoint. SGLang crops a matrix of the tiny GLM-OCR, and transformers can't build Zaya from SGLang's config.
+
+It found three faults, which are mended and were run again:
+
+- On CPUs, vLLM packs the tied head of Gemma and Cohere at the first request, into a handle that is no tensor. So they lost their maps as soon as they served, which no sweep without requests had shown. That attribute now counts as a cache.
+- SGLang's GLM-OCR has a table of positions that no checkpoint fills, so even its own was refused. Small tables now count as constants, unless transformers' model has them.
+- After a dummy start, SGLang refused tensors that its loader skips, such as BERT's pooler. It now takes those that transformers' model has.
+
 ## Cost
 
 A stand-in had 1,410 layers with 14 attributes each, as many as a model of 94 blocks. These are milliseconds of one thread, the best of seven, on a busy machine.
