@@ -24,7 +24,18 @@ Where transformers would lose a matrix's scales, a preset leaves it plain. A con
 
 `python/tests/every_family.py` publishes a tiny model of each family in all six presets, from its module and from its checkpoint as a dict, and opens each export dequantised and by default. For the method `fp8`, the look for a GPU is skipped, and the codes are multiplied by their scales. CI runs six families in this way, and all of them dequantised in FP8.
 
-No export opened as another model, and no dict differed from its module.
+It ran with transformers 5.27, and 293 of 320 families could be built small. No export opened as another model, and no dict differed from its module.
+
+| Outcome of 1,758 pairs of a family and a preset | Count |
+|---|---|
+| Right in both ways | 1,507 |
+| The publisher refuses it by name | 90 |
+| The export is refused, and transformers does fail on or misread what `--as-stored` writes | 149 |
+| The export is refused, though transformers reads it rightly | 12 |
+
+The last are four-bit exports of five families, under the older rule for tensors that loading converts. A refusal there costs only a flag, so the rule stays. CTRL looked like a fault of the sweep's own, but its plain checkpoint answers and its quantised one doesn't.
+
+The engines' sweep now also [leaves each block plain in turn](bugs/engines-round-a-layer-that-stays-plain-for-its-shape.md), which found four families.
 
 ## The cost
 

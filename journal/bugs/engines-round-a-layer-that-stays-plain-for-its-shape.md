@@ -2,11 +2,11 @@
 
 ## Found by
 
-A model, as a tester of the engines. The sweep found two more families.
+A model, as a tester of the engines. The sweep found three more families.
 
 ## How it showed
 
-Falcon-H1's `fp8-block` export computed NaN in vLLM. Its mixers' `in_proj` fills no whole blocks, so it stays plain. Granite 4's hybrids did the same in both engines, and OPT would in SGLang.
+Falcon-H1's `fp8-block` export computed NaN in vLLM. Its mixers' `in_proj` fills no whole blocks, so it stays plain. Granite 4's hybrids did the same in both engines, as OPT would in SGLang and Zaya in vLLM.
 
 ## Cause
 
@@ -14,7 +14,7 @@ Those engines build the layer under a name of their own, don't find it in the co
 
 ## Fix
 
-The list has the engines' names for those families too. The sweep now also leaves all layers of one block plain, and then those of the other. That found Falcon-H1's attention, which our first fix had missed, and the two other families.
+The list has the engines' names for those families too. The sweep now also leaves all layers of one block plain, and then those of the other. That found Falcon-H1's attention, which our first fix had missed, and the other families, among 94 in vLLM and 70 in SGLang. Listing the name of Zaya's fused layer made vLLM raise for the other block, so `fp8-block` refuses that family.
 
 ## Test
 

@@ -22,4 +22,4 @@ From then until the next `train()`, every sync has that checkpoint's step, as a 
 
 ## Cost
 
-A run's last version may have a lower step than the one before it.
+A run's last version may have a lower step than the one before it. While that step's first version is kept too, `step:N` asks for a number, as it does after a revert.

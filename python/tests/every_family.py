@@ -76,7 +76,7 @@ DERIVED = ("per_layer_config", "mamba_d_head", "d_head")
 REFUSED = {"gpt-sw3", "gpt2", "openai-gpt", "llama4", "llama4_text", "ergo", "ernie4_5_vl_moe", "hrm_text"}
 REFUSED |= {"inkling_mm_model", "qianfan_ocr", "unlimited_ocr", "falcon"}
 #: An engine would load these as other models.
-REFUSED |= {"blip-2", "gpt_bigcode", "gpt_oss", "minicpm3"}
+REFUSED |= {"blip-2", "gpt_bigcode", "gpt_oss", "minicpm3", "zaya"}
 #: Saving these computes values, so they can't be published under a checkpoint's names at all.
 REFUSED |= {"inkling2", "inkling2_loop", "inkling2_loop_text", "inkling2_text"}
 #: Rounding to FP8 gives about 0.027.

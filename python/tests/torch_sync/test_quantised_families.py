@@ -302,6 +302,11 @@ def test_a_checkpoints_list_is_followed_for_its_engine_and_a_misread_export_refu
     assert every_family.fault(trainer, tmp_path / "export", preset)
 
 
+def test_blocks_are_refused_for_a_family_whose_plain_layers_vllm_cannot_find(store, model):
+    with pytest.raises(InvalidArgument, match="'zaya' in this preset as another model"):
+        Publisher(store, model, every_family.tiny("zaya"), names="checkpoint", quantize="fp8-block")
+
+
 def test_a_dict_has_no_linear_layers_that_its_model_lacks(store, model):
     tensors, files = every_family.as_a_dict(store, model, every_family.tiny("gpt2"))
     with pytest.raises(InvalidArgument, match="nothing to quantise"):

@@ -54,7 +54,7 @@ CLOSED_FAMILIES = {
 #: Likewise, those of which vLLM or SGLang makes another model. Each builds some layers plain, or quantised,
 #: whatever the config lists, and the other or transformers doesn't.
 _MISREAD = {"blip-2", "gpt_bigcode", "gpt_oss", "hrm_text"}
-MISREAD_FAMILIES = {"fp8": _MISREAD | {"llama4_text", "minicpm3"}, COMPRESSED: _MISREAD}
+MISREAD_FAMILIES = {"fp8": _MISREAD | {"llama4_text", "minicpm3", "zaya"}, COMPRESSED: _MISREAD}
 #: transformers fails on these families' exports in some formats, though engines may not. The sweep checks
 #: both directions. The first use a layer's `weight` outside that layer, where four bits have none.
 _PACKED = {"falcon", "falcon_mamba", "kosmos-2", "longt5", "mamba", "modernbert-decoder", "mt5", "nanochat"}
