@@ -1,4 +1,5 @@
-//! Frames over an authenticated stream: a little-endian `u32` length, then that many bytes of [`wire`].
+//! Frames over an authenticated stream: a little-endian `u32` length, then that many bytes of [`wire`], and in a plain
+//! cluster their [checksum](checksums).
 
 mod calls;
 
@@ -17,6 +18,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::{
     Access, Address, Lane, Load, RoundTrip, Traffic,
     burden::Burden,
+    checksums::{self, CHECKSUM_BYTES},
     coding::{self, BlockDecoder},
     mux::Urgency,
     pool::ConnectionPool,
@@ -223,7 +225,20 @@ impl Connection {
         message: &T,
         payload: &[u8],
     ) -> Result<()> {
-        self.write(&frame(message)?, payload, None).await
+        self.write(&self.frame(message)?, payload, None).await
+    }
+
+    /// [`Connection::send_with`] for a payload that has no checksum of its own. The peer calls [`Connection::read_guarded`].
+    pub async fn send_guarded<T: Serialize + Sync + ?Sized>(
+        &mut self,
+        message: &T,
+        payload: &[u8],
+    ) -> Result<()> {
+        let mut head = self.frame(message)?;
+        if self.stream.has_checksums {
+            head.extend(checksums::of(payload));
+        }
+        self.write(&head, payload, None).await
     }
 
     /// [`Connection::send_with`], but the kernel may send the payload from where it is, without a copy.
@@ -235,7 +250,7 @@ impl Connection {
         if !self.may_be_lent(payload.len()) {
             return self.send_with(message, payload).await;
         }
-        let head = frame(message)?;
+        let head = self.frame(message)?;
         self.begin()?;
         self.stream.lend(&head, payload).await.map_err(|error| self.failure(error))?;
         match self.stream.readable().await {
@@ -256,7 +271,7 @@ impl Connection {
         message: &T,
         plain: &[u8],
     ) -> Result<()> {
-        self.write_coded(&frame(message)?, plain).await
+        self.write_coded(&self.frame(message)?, plain).await
     }
 
     /// [`Connection::send_payload`] for a payload that is coded on the way.
@@ -359,6 +374,14 @@ impl Connection {
             None => self.stream.read_exact(into).await,
         };
         read.map_err(|error| self.failure(error)).map(|()| self.took_payload(into.len()))
+    }
+
+    /// Receives the whole payload of a [`Connection::send_guarded`].
+    pub async fn read_guarded(&mut self, into: &mut [u8]) -> Result<()> {
+        self.begin()?;
+        let sum = self.read_checksum().await?;
+        self.read(into).await?;
+        self.check(into, sum).map(|()| self.took_payload(into.len()))
     }
 
     /// [`Connection::read_payload`] into a new vector of `len` bytes.
@@ -540,6 +563,29 @@ impl Connection {
         self.stream.read_exact(into).await.map_err(|error| self.failure(error))
     }
 
+    fn frame<T: Serialize + ?Sized>(&self, message: &T) -> Result<Vec<u8>> {
+        let mut frame = frame(message)?;
+        if self.stream.has_checksums {
+            frame.extend(checksums::of(&frame[HEADER_BYTES..]));
+        }
+        Ok(frame)
+    }
+
+    async fn read_checksum(&mut self) -> Result<Option<[u8; CHECKSUM_BYTES]>> {
+        if !self.stream.has_checksums {
+            return Ok(None);
+        }
+        let mut sum = [0; CHECKSUM_BYTES];
+        self.read(&mut sum).await?;
+        self.frame_bytes.received += CHECKSUM_BYTES as u64;
+        Ok(Some(sum))
+    }
+
+    /// A failure leaves the connection torn.
+    fn check(&self, bytes: &[u8], sum: Option<[u8; CHECKSUM_BYTES]>) -> Result<()> {
+        sum.map_or(Ok(()), |sum| checksums::check(bytes, &sum)).map_err(|error| self.failure(error))
+    }
+
     async fn read_header(&mut self) -> Result<u32> {
         loop {
             self.await_message().await?;
@@ -579,6 +625,7 @@ impl Connection {
         {
             // The client reads no answer until it has sent all of its request.
             self.stream.visit(length, |_| ()).await.map_err(|error| self.failure(error))?;
+            self.read_checksum().await?;
             self.enter(State::Settled);
             return Err(refusal);
         }
@@ -588,6 +635,8 @@ impl Connection {
             body.resize(length.min(FIRST_READ_BYTES.max(2 * filled)), 0);
             self.read(&mut body[filled..]).await?;
         }
+        let sum = self.read_checksum().await?;
+        self.check(&body, sum)?;
         self.frame_bytes.received += (HEADER_BYTES + length) as u64;
         self.enter(State::Settled);
         wire::decode(&body, "a message").map_err(|error| error.context(&self.peer))

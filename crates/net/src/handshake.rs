@@ -10,6 +10,9 @@
 //!
 //! TLS is used if either side wants it. When only the server does, that takes one more round trip.
 //!
+//! Without it, a client of a plain cluster asks for [checksums](crate::checksums), which begin after the handshake. Release 0.7
+//! neither asks nor agrees. The proofs cover both openings, so no flipped bit turns them off.
+//!
 //! `Hello` and `Welcome` come after [`MAGIC`] and the sender's highest and lowest version of the protocol. Both sides
 //! then speak the highest that they have in common.
 
@@ -47,6 +50,8 @@ pub(crate) struct Hello {
     /// Whether the connection is to carry streams, and not one call at a time.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_shared: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    wants_checksums: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,6 +60,8 @@ enum Welcome {
         tls: bool,
         #[serde(with = "wire::frozen")]
         nonce: [u8; 32],
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        checksums: bool,
     },
     TooManyConnections,
 }
@@ -119,6 +126,7 @@ pub(crate) async fn open(stream: &mut Stream, lane: Lane, shared: &Shared) -> Re
         wants_tls: wants_tls(stream, shared),
         nonce: random_bytes(),
         is_shared: stream.is_shared,
+        wants_checksums: shared.url.is_plain() && !stream.socket.is_unix(),
     };
     let mut session = hello.wants_tls.then(|| shared.tls.client()).transpose()?;
     let hello = opening(&hello)?;
@@ -129,10 +137,11 @@ pub(crate) async fn open(stream: &mut Stream, lane: Lane, shared: &Shared) -> Re
     // A server that turns us away may close before we write, and its reason is the better error.
     let written = stream.write(&first, &[], None).await;
     let welcome = read_opening(stream).await?;
-    let Welcome::Proceed { tls, .. } = welcome.message else {
+    let Welcome::Proceed { tls, checksums, .. } = welcome.message else {
         return Err(Error::unavailable("it has reached its limit of connections"));
     };
     written?;
+    stream.has_checksums = checksums;
     let tls_binding = match (tls, session) {
         (true, Some(session)) => Some(stream.encrypt(session).await?),
         (true, None) if !stream.socket.is_unix() => Some(stream.encrypt(shared.tls.client()?).await?),
@@ -173,7 +182,8 @@ pub(crate) async fn admit(stream: &mut Stream, hello: Opening<Hello>, shared: &S
     }
     stream.is_shared = hello.message.is_shared;
     let tls = wants_tls(stream, shared) || (hello.message.wants_tls && !stream.socket.is_unix());
-    let welcome = opening(&Welcome::Proceed { tls, nonce: random_bytes() })?;
+    stream.has_checksums = hello.message.wants_checksums && !tls;
+    let welcome = opening(&Welcome::Proceed { tls, nonce: random_bytes(), checksums: stream.has_checksums })?;
     stream.write(&welcome, &[], None).await?;
     let tls_binding = if tls { Some(stream.encrypt(shared.tls.server()?).await?) } else { None };
     let transcript = Transcript { hello: hello.bytes, welcome, tls_binding };

@@ -10,6 +10,7 @@
 mod access;
 mod address;
 mod burden;
+mod checksums;
 mod coding;
 mod connection;
 mod create;

@@ -66,6 +66,11 @@ pub trait Link: Send + Sync {
         false
     }
 
+    /// Whether it is a stream of a connection that has checksums.
+    fn has_checksums(&self) -> bool {
+        false
+    }
+
     /// Has the client make its next calls on another connection, if this is a stream.
     fn dismiss(&self) {}
 

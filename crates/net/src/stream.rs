@@ -120,6 +120,8 @@ pub(crate) struct Stream {
     pub introduction: Option<std::sync::Arc<reshard_base::Introduction>>,
     /// Whether the client has opened it to carry many calls.
     pub is_shared: bool,
+    /// Whether its messages and its frames' headers are followed by [checksums](crate::checksums).
+    pub has_checksums: bool,
     /// Whether dropping it now discards what is unsent.
     pub cancels_on_drop: bool,
     tls: Option<Box<rustls::Connection>>,
@@ -131,6 +133,7 @@ pub(crate) struct Stream {
 impl Stream {
     pub fn new(link: Box<dyn Link>, patience: Duration) -> Self {
         Self {
+            has_checksums: link.has_checksums(),
             socket: Patient::new(link, patience),
             introduction: None,
             protocol: 0,

@@ -104,7 +104,7 @@ async fn serve_with<'a>(
 }
 
 async fn send(connection: &mut Connection, message: &[u8]) -> Result<()> {
-    connection.send_with(&(message.len() as u64), message).await
+    connection.send_guarded(&(message.len() as u64), message).await
 }
 
 async fn read(connection: &mut Connection, length: u64) -> Result<Vec<u8>> {
@@ -112,6 +112,6 @@ async fn read(connection: &mut Connection, length: u64) -> Result<Vec<u8>> {
         return Err(Error::invalid(format!("a Raft message has {length} bytes, over {MAX_MESSAGE_BYTES}")));
     }
     let mut message = vec![0; length as usize];
-    connection.read_payload(&mut message).await?;
+    connection.read_guarded(&mut message).await?;
     Ok(message)
 }

@@ -20,8 +20,14 @@ async fn outcome(
     prove: impl FnOnce(&Transcript) -> Proof,
 ) -> Result<Access> {
     let client = async {
-        let hello =
-            opening(&Hello { lane: Lane::Data, wants_tls: false, nonce: [7; 32], is_shared: false }).unwrap();
+        let hello = opening(&Hello {
+            lane: Lane::Data,
+            wants_tls: false,
+            nonce: [7; 32],
+            is_shared: false,
+            wants_checksums: false,
+        })
+        .unwrap();
         client.write(&hello, &[], None).await.unwrap();
         let welcome = read_opening::<Welcome>(&mut client).await.unwrap().bytes;
         let transcript = Transcript { hello, welcome, tls_binding: None };
@@ -113,7 +119,11 @@ async fn a_client_refuses_a_remote_server_that_skips_tls() {
     let (_, reader) = cluster(false);
     let (mut client, mut server) = remote_pair();
     server
-        .write(&opening(&Welcome::Proceed { tls: false, nonce: [0; 32] }).unwrap(), &[], None)
+        .write(
+            &opening(&Welcome::Proceed { tls: false, checksums: false, nonce: [0; 32] }).unwrap(),
+            &[],
+            None,
+        )
         .await
         .unwrap();
     assert_eq!(open(&mut client, Lane::Data, &reader).await.err().unwrap().kind, ErrorKind::Denied);
@@ -178,6 +188,30 @@ async fn a_later_release_is_admitted_at_the_common_version_unless_its_range_was_
     assert_eq!(later_client(ours, ours + 3).await, Err(Error::denied("its credential is not genuine")));
 }
 
+#[tokio::test]
+async fn a_client_that_asks_for_no_checksums_gets_none() {
+    let ((server, reader), (mut client, mut stream)) = (cluster(true), remote_pair());
+    let client = async {
+        let hello = Hello {
+            lane: Lane::Data,
+            wants_tls: false,
+            nonce: [7; 32],
+            is_shared: true,
+            wants_checksums: false,
+        };
+        let hello = opening(&hello).unwrap();
+        client.write(&hello, &[], None).await.unwrap();
+        let welcome = read_opening::<Welcome>(&mut client).await.unwrap().bytes;
+        let proof = Transcript { hello, welcome, tls_binding: None }.prove(Signer::Client, &reader);
+        client.write(&frame(&proof).unwrap(), &[], None).await.unwrap();
+    };
+    let serve = async {
+        let hello = greet(&mut stream).await?;
+        admit(&mut stream, hello, &server).await.map(|_| stream.has_checksums)
+    };
+    assert_eq!(tokio::join!(serve, client).0, Ok(false));
+}
+
 /// Credentials in users' hands, and warrants in their catalogs, are signatures on these bytes.
 #[test]
 fn golden_grants_keep_their_bytes() {
@@ -210,8 +244,14 @@ fn golden_messages_are_still_read() {
 #[tokio::test]
 async fn a_client_that_has_hung_up_costs_no_handshake() {
     let ((server, _), (mut client, stream)) = (cluster(false), unix_pair());
-    let hello =
-        opening(&Hello { lane: Lane::Catalog, wants_tls: false, nonce: [7; 32], is_shared: false }).unwrap();
+    let hello = opening(&Hello {
+        lane: Lane::Catalog,
+        wants_tls: false,
+        nonce: [7; 32],
+        is_shared: false,
+        wants_checksums: false,
+    })
+    .unwrap();
     client.write(&hello, &[], None).await.unwrap();
     drop(client);
     assert_eq!(serve(stream, &server).await.err(), Some(Error::unavailable("it has hung up")));

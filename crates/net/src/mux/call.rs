@@ -74,6 +74,10 @@ impl Link for CallStream {
         self.mux.is_encrypted
     }
 
+    fn has_checksums(&self) -> bool {
+        self.mux.has_checksums
+    }
+
     fn is_stream(&self) -> bool {
         true
     }

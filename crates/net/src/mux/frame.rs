@@ -1,5 +1,5 @@
 //! The frames of a shared connection. Each begins with eight bytes: its stream as a little-endian `u32`, its kind, and
-//! a little-endian value of 24 bits. Only data has a body.
+//! a little-endian value of 24 bits. Its [checksum](crate::checksums) may follow. Only data has a body.
 
 use std::io;
 

@@ -53,6 +53,7 @@ pub(crate) struct Mux {
     creator: Creator,
     is_loopback: bool,
     is_encrypted: bool,
+    has_checksums: bool,
 }
 
 struct State {
@@ -127,6 +128,7 @@ pub(crate) struct Driver {
 impl Driver {
     pub fn new(wire: Stream, is_client: bool) -> Self {
         let (is_loopback, is_encrypted) = (wire.socket.is_loopback(), wire.is_encrypted());
+        let has_checksums = wire.has_checksums;
         let state = State {
             sender: Sender::new(&wire),
             wire: Ok(wire),
@@ -141,8 +143,13 @@ impl Driver {
             last_used: Instant::now(),
             silent_since: None,
         };
-        let mux =
-            Arc::new(Mux { state: state.into(), creator: Creator::current(), is_loopback, is_encrypted });
+        let mux = Arc::new(Mux {
+            state: state.into(),
+            creator: Creator::current(),
+            is_loopback,
+            is_encrypted,
+            has_checksums,
+        });
         Self { mux, grace: Box::pin(sleep(Duration::ZERO)), idle: Box::pin(sleep(MAX_IDLE)) }
     }
 

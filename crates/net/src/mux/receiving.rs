@@ -21,7 +21,10 @@ use super::{
     frame::{MAX_CREDIT_BYTES, violation},
     wake,
 };
-use crate::stream::Stream;
+use crate::{
+    checksums::{self, CHECKSUM_BYTES},
+    stream::Stream,
+};
 
 /// What a client may send on a new stream before any is read.
 pub(super) const FIRST_WINDOW_BYTES: usize = 256 << 10;
@@ -107,7 +110,7 @@ impl Sink<'_> {
 
 /// A connection's place in what comes.
 pub(super) struct Receiver {
-    header: [u8; HEADER_BYTES],
+    header: [u8; HEADER_BYTES + CHECKSUM_BYTES],
     header_len: usize,
     /// The stream of the last data frame, and how much of that is unread.
     stream: u32,
@@ -128,7 +131,7 @@ pub(super) struct Receiver {
 impl Receiver {
     pub fn new() -> Self {
         Self {
-            header: [0; HEADER_BYTES],
+            header: [0; _],
             header_len: 0,
             stream: 0,
             left: 0,
@@ -266,13 +269,19 @@ impl State {
 
     fn read_header(&mut self) -> io::Result<()> {
         let (wire, receiver) = (self.wire.as_mut().map_err(|ending| ending.error())?, &mut self.receiver);
-        receiver.header_len += wire.try_read(&mut receiver.header[receiver.header_len..])?;
+        let has_checksum = wire.has_checksums;
+        let len = HEADER_BYTES + if has_checksum { CHECKSUM_BYTES } else { 0 };
+        receiver.header_len += wire.try_read(&mut receiver.header[receiver.header_len..len])?;
         self.hear();
-        if self.receiver.header_len < HEADER_BYTES {
+        if self.receiver.header_len < len {
             return Ok(());
         }
         self.receiver.header_len = 0;
-        let (id, frame) = Frame::decode(self.receiver.header)?;
+        let (header, sum) = self.receiver.header.split_first_chunk().expect("it has room for a header");
+        if has_checksum {
+            checksums::check(header, sum)?;
+        }
+        let (id, frame) = Frame::decode(*header)?;
         self.take_frame(id, frame)
     }
 

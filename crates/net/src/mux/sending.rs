@@ -19,7 +19,10 @@ use super::{
     receiving::{FIRST_WINDOW_BYTES, MIN_WINDOW_BYTES},
     wake,
 };
-use crate::stream::{Stream, TLS_BATCH_BYTES};
+use crate::{
+    checksums,
+    stream::{Stream, TLS_BATCH_BYTES},
+};
 
 /// A stream queues no further write once it has this much in the queue.
 const MAX_QUEUED_BYTES: usize = 128 << 10;
@@ -92,6 +95,7 @@ pub(super) struct Sender {
     notes: Vec<u8>,
     /// Whether they may wait for that write.
     are_notes_due: bool,
+    has_checksums: bool,
     /// The streams that have a queue, and those that wait for room without one.
     queued: BTreeSet<u32>,
     waiting: BTreeSet<u32>,
@@ -117,6 +121,7 @@ impl Sender {
         Self {
             notes,
             are_notes_due,
+            has_checksums: wire.has_checksums,
             queued,
             waiting,
             full_since,
@@ -131,8 +136,17 @@ impl Sender {
 
     /// Has the next flush send a frame.
     pub fn note(&mut self, id: u32, frame: Frame) {
-        self.notes.extend(frame.encode(id));
+        self.add(id, frame);
         self.are_notes_due = true;
+    }
+
+    /// Has a frame's header leave with the next write.
+    fn add(&mut self, id: u32, frame: Frame) {
+        let header = frame.encode(id);
+        self.notes.extend(header);
+        if self.has_checksums {
+            self.notes.extend(checksums::of(&header));
+        }
     }
 
     pub fn note_call(&mut self, load: Load) {
@@ -249,7 +263,7 @@ impl State {
     fn send_data(&mut self, id: u32, body: &[&[u8]], is_lent: bool) -> io::Result<()> {
         let (len, sender) = (body.iter().map(|part| part.len()).sum(), &mut self.sender);
         let is_crowded = sender.queued.iter().any(|other| *other != id);
-        sender.notes.extend(Frame::Data { len, is_crowded }.encode(id));
+        sender.add(id, Frame::Data { len, is_crowded });
         (sender.frames, sender.bytes, sender.last_frame_bytes) =
             (sender.frames + 1, sender.bytes + len as u64, len);
         let outflow = &mut self.streams.get_mut(&id).expect("it has bytes to send").outflow;
@@ -374,7 +388,7 @@ impl State {
         self.drop_unsent(id);
         match leaving {
             _ if !needs_word => {}
-            Leaving::Finished => self.sender.notes.extend(Frame::End.encode(id)),
+            Leaving::Finished => self.sender.add(id, Frame::End),
             Leaving::Closed => self.sender.note(id, Frame::End),
             Leaving::Cancelled => self.sender.note(id, Frame::Cancel),
         }

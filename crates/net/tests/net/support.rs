@@ -74,6 +74,13 @@ impl Rig {
 
     /// [`Rig::pair`], through a proxy that records both directions.
     pub async fn recorded_pair(&self) -> (Connection, Connection, Recording) {
+        let (address, recording) = self.proxy().await;
+        let (client, server) = tokio::join!(self.client.connect(&address, Lane::Data, LONG), self.accept());
+        (client.unwrap(), server.unwrap(), recording)
+    }
+
+    /// Takes one connection to the listener.
+    pub async fn proxy(&self) -> (Address, Recording) {
         let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = Address::Tcp(proxy.local_addr().unwrap().to_string());
         let (recording, target) = (Recording::default(), self.listener.address().to_string());
@@ -83,8 +90,7 @@ impl Rig {
             let (from_server, to_server) = TcpStream::connect(target).await.unwrap().into_split();
             tokio::join!(tape.copy(from_client, to_server), tape.copy(from_server, to_client))
         });
-        let (client, server) = tokio::join!(self.client.connect(&address, Lane::Data, LONG), self.accept());
-        (client.unwrap(), server.unwrap(), recording)
+        (address, recording)
     }
 }
 

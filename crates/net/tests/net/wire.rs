@@ -2,11 +2,11 @@
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use reshard_base::ErrorKind::Unavailable;
-use reshard_net::{Endpoint, Lane, Role, Url};
+use reshard_net::{Connection, Endpoint, Lane, Load, Role, Url};
 
 use crate::{
     credentials::token,
-    support::{Recording, Rig, Transport, assert_fails, pattern},
+    support::{LONG, Recording, Rig, Transport, assert_fails, pattern},
 };
 
 const MESSAGE: &str = "layers.0.up.weight";
@@ -55,6 +55,52 @@ async fn tls_notices_a_changed_bit() {
     recording.flip_after(500);
     server.send_payload(&[0; 1000]).await.unwrap();
     assert_fails(client.read_payload(&mut [0; 1000]).await, Unavailable, "TLS failed");
+}
+
+async fn plain_rig() -> Rig {
+    Rig::of(Url::create(vec![], true), Role::Node, Transport::Tcp).await
+}
+
+#[tokio::test]
+async fn a_plain_cluster_notices_a_changed_bit_in_a_message_or_a_guarded_payload() {
+    let rig = plain_rig().await;
+    // A length, a number of 3 bytes, two checksums and the payload.
+    let len = 4 + 3 + 8 + 8 + 5;
+    for at in 0..=len {
+        let (mut client, mut server, recording) = rig.recorded_pair().await;
+        recording.flip_after(at);
+        server.send_guarded(&23102u64, b"entry").await.unwrap();
+        drop(server);
+        let mut payload = [0; 5];
+        let read = async { Ok((client.recv::<u64>().await?, client.read_guarded(&mut payload).await?)) };
+        let read: reshard_base::Result<_> = read.await;
+        match at < len {
+            true => assert_fails(read, Unavailable, ""),
+            false => assert_eq!((read, &payload), (Ok((23102, ())), b"entry")),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_plain_cluster_notices_a_changed_bit_in_a_shared_connection() {
+    let rig = plain_rig().await;
+    // The headers of a stream's opening and of its data, and then the message. A longer length would only be waited for.
+    for at in (0..32).chain(36..36 + 3 + 8) {
+        let (address, recording) = rig.proxy().await;
+        let (client, server) =
+            tokio::join!(rig.client.call(&address, Lane::Data, Load::MESSAGES, LONG), rig.accept());
+        let (mut client, (calls, mut started)) =
+            (client.unwrap(), tokio::sync::mpsc::unbounded_channel::<Connection>());
+        recording.flip_after(at);
+        client.send(&23100u64).await.unwrap();
+        let read = async { started.recv().await.unwrap().recv::<u64>().await };
+        let outcome = tokio::select! {
+            biased;
+            ended = server.unwrap().each_call(|call| _ = calls.send(call)) => ended,
+            read = read => read.map(drop),
+        };
+        assert_fails(outcome, Unavailable, "damaged on the way");
+    }
 }
 
 #[tokio::test]
