@@ -71,6 +71,19 @@ These were weighed by reasoning, and only the last row of each table was built.
 
 Each look for a checkpoint, and each first save, asks the catalog one to three questions fewer. Nothing was timed.
 
+## Why a paused trainer's claim can't be refused
+
+A trainer A is paused before its claim, B claims and trains, and A wakes and claims. In a second run A is B's successor, which its scheduler has started early, or which is slow to start. Each process sends the same requests in both runs, in the same order, so the catalog answers alike.
+The second claim must fence B, which may hang. So the first does too.
+
+| Option | Outcome |
+|---|---|
+| Refuse a claim if the owner has changed since the store connected | It refuses a standby, and the second of two ranks that both claim. A pause before `connect` still passes. |
+| Order claims by their processes' start | That trusts clocks, and refuses the standby too. |
+| Refuse while the owner shows signs of life | A trainer that hangs in a collective has a live thread, and could never be replaced. |
+
+Only the scheduler knows which trainer is meant to run. The same holds for one that never loads: its publish is that of a trainer which starts from other weights on purpose. These were weighed by reasoning.
+
 ## Tests
 
 `python/tests/trainers.py` plays the random orders, and demands the exact outcome of every save. `python/tests/faults/test_claims.py` adds an election and a force.

@@ -354,7 +354,7 @@ class Store(ClosingAfterCommits):
         self,
         model: str,
         which: Selector,
-        tenure: Literal["lease", "hour", "until closed"],
+        tenure: Literal["lease", "until closed"],
         timeout: float | None,
     ) -> Held:
         native, held = self._native.hold(_model(model), which, tenure, read_timeout(timeout, which))

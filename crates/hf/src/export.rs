@@ -90,7 +90,7 @@ impl Export {
     pub async fn hold(&self, store: &Store, model: &str, version: Option<Selector>) -> Result<Held> {
         if !self.options.no_weights {
             let selector = version.unwrap_or(Selector::Latest);
-            return store.hold_for(model, selector, Tenure::Hour, self.caller.timeout).await;
+            return store.hold_for(model, selector, Tenure::UntilClosed, self.caller.timeout).await;
         }
         let selector = match version {
             None => Selector::After(0),

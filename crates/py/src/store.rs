@@ -241,7 +241,6 @@ impl Store {
     ) -> PyResult<(Held, Version)> {
         let tenure = match tenure {
             "lease" => client::Tenure::Lease,
-            "hour" => client::Tenure::Hour,
             _ => client::Tenure::UntilClosed,
         };
         let held = self

@@ -11,6 +11,12 @@ from known import known_bug
 from .clock import Clock
 from .rig import HERE, PATIENCE, Remote, publish, shell, until, within
 
+HOLD = "held = store.hold('m')\nheld.version"
+LOAD = """import reshard.torch
+loading = iter(reshard.torch.iter_weights(store, 'm', spool=False, name='loads'))
+next(loading)
+store.latest('m')"""
+
 
 class Holders:
     """Processes that hold one version each, by the name of their case."""
@@ -18,9 +24,9 @@ class Holders:
     def __init__(self, cluster) -> None:
         self.cluster, self.store, self.cases = cluster, cluster.connect(), {}
 
-    def add(self, case: str, holder: Remote, node: bool = True) -> Remote:
+    def add(self, case: str, holder: Remote, node: bool = True, how: str = HOLD) -> Remote:
         version = publish(self.store, "m", len(self.cases))
-        assert holder(f"held = reshard.connect(node={node}).hold('m')\nheld.version") == str(version)
+        assert holder(f"store = reshard.connect(node={node})\n{how}") == str(version)
         self.cases[version] = case
         return holder
 
@@ -59,7 +65,7 @@ def hold_beside_a_full_disk_and_restart_the_node(holders, host) -> None:
 
 
 def names(store) -> list[str]:
-    return [it.name for it in store.readers("m", timeout=PATIENCE)]
+    return [it.name for it in store.readers("m", timeout=PATIENCE) if it.name != "loads"]
 
 
 def hold_and_read_through_a_tunnel(holders, voter, far) -> subprocess.Popen:
@@ -91,6 +97,7 @@ def test_only_a_holders_own_death_ends_its_hold(make_cluster):
     holders.store.configure("m", retain=1, timeout=PATIENCE)
     dead = holders.add("dead", Remote(bare), node=False)
     holders.add("its connections are reset", Remote(reset), node=False)
+    holders.add("reset in the middle of a load", Remote(reset), node=False, how=LOAD)
     had_lifelines = time.monotonic()
     holders.add("cut off, and another stager has its node's address", Remote(same_address[0]))
     holders.add("cut off, and its node has a clone", Remote(clones[0]))

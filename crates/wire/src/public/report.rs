@@ -272,7 +272,7 @@ pub struct Usage {
 pub enum Tenure {
     /// For an hour, unless a publish needs its room after 30 s. Every hold begins so, and a read needs no more.
     Lease,
-    /// For an hour, like an export or a load in progress, and any hold that release 0.4 has stored.
+    /// For an hour, like an export or a load of release 0.7, and any hold that release 0.4 has stored.
     #[default]
     Hour,
     /// For ever.

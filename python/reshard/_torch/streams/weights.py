@@ -60,7 +60,7 @@ def iter_weights(
         raise refuse("spool", "True, False or a folder", spool)
     listings, key = _listings.setdefault(store, {}), (model, store._reader_name(name))
     # Without a spool the engine is partly loaded while the reads go on, so the version must not yield.
-    tenure: Literal["hour", "lease"] = "hour" if spool is False else "lease"
+    tenure: Literal["until closed", "lease"] = "until closed" if spool is False else "lease"
     has_begun = False
     # It may have state, so it is asked once for each name.
     keep = None if keep is None else functools.cache(keep)

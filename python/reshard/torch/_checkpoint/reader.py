@@ -179,7 +179,7 @@ class CheckpointReader(StorageReader):
         with (
             held,
             self._known_to_exist(version),
-            store._hold(self._name, selector(version), "hour", self._timeout) as chosen,
+            store._hold(self._name, selector(version), "until closed", self._timeout) as chosen,
         ):
             if version != held.version:
                 self._check_same_items(held, chosen)
@@ -205,13 +205,15 @@ class CheckpointReader(StorageReader):
     def _hold(self) -> Held:
         store, self._claim = self._link.store(), self._link.claims.own(self._name)
         try:
-            return store._hold(self._name, selector(self._wanted), "hour", self._timeout)
+            return store._hold(self._name, selector(self._wanted), "until closed", self._timeout)
         except NotFound:
             if self._wanted is not None or not store.versions(self._name, timeout=self._timeout):
                 self._link.claims.note_miss(self._name, self._wanted, self._claim)
                 raise
         # The latest was removed, and a run should resume from the one before it.
-        return store._hold(self._name, selector(None, after=0), "hour", seconds(self._timeout, ASK_TIMEOUT))
+        return store._hold(
+            self._name, selector(None, after=0), "until closed", seconds(self._timeout, ASK_TIMEOUT)
+        )
 
     @contextmanager
     def _known_to_exist(self, version: int) -> Iterator[None]:
