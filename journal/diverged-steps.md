@@ -41,6 +41,8 @@ After a refusal the trainer makes a new `Publisher`, whose snapshot is empty. A 
 
 A snapshot's own infinities are old only while it has the newest version's bytes, so a rank that has one [asks the catalog in each publish](bugs/rolled-back-infinity-counts-as-old.md).
 
+That second fill has since given way to [screening the snapshot's bytes against the version's](bugs/infinity-in-flight-outlives-a-revert.md), which can be repeated before the commit.
+
 If there is no version, the infinity passes unless its tensor is trained. If no store gives the extent in half of the publish's timeout, [the publish fails](bugs/unjudged-infinity-passes.md). A fill from another layout [needs care](bugs/new-layout-misjudges-infinities.md) where the old version lacks a tensor.
 
 ## Quantising

@@ -31,4 +31,4 @@ So a revert, a removal, a restore and a lost version need no rule of their own. 
 ## Cost
 
 A rank that has an infinity makes one call to the catalog in each publish, and waits for it before `publish` returns. Other ranks make none. A device screens each extent that it is filled with, once.
-A publish that is on its way when a revert commits has been judged by the version before the revert, and replaces it like any other.
+A publish that is on its way when a revert commits had been judged by the version before the revert, [until a later fix](infinity-in-flight-outlives-a-revert.md).

@@ -22,4 +22,4 @@ What can't be judged isn't published. The fill that judges has half of the timeo
 
 ## Cost
 
-A model with a mask can't be published by a new `Publisher` while both copies of the mask's extent are away, unless it has `allow_nonfinite=True`. The error doesn't name the tensor.
+A model with a mask can't be published by a new `Publisher` while both copies of the mask's extent are away, unless it has `allow_nonfinite=True`. [A later fix](masked-model-cannot-publish-after-a-lost-version.md) names the tensor, and lets most masks pass once that version is lost.

@@ -11,6 +11,9 @@
 //! | An hour has passed, and its [`Tenure`] is no more than that. | |
 //! | A publish needs its room, and it is only a lease. | |
 //!
+//! A node's processes are one holder, and a dead one's last renewal may come after its successor's. So a lifeline counts only if
+//! no other process has renewed since it was opened.
+//!
 //! A death is logged, so a new leader ends the hold too, unless somebody renews it within 30 s.
 //!
 //! The first two must hold both for the holder that took the hold and for the last that renewed it. Several readers may share
@@ -83,6 +86,10 @@ impl Renewals {
 #[derive(Debug)]
 struct Holder {
     name: String,
+    /// The process that has renewed last.
+    process: u64,
+    /// How many lifelines had been opened when that process took another's place.
+    earlier_lifelines: u64,
     heard: Time,
     lifeline: Option<u64>,
     is_dead: bool,
@@ -95,6 +102,14 @@ impl Holder {
     fn known_until(&self, now: Time) -> Time {
         if self.is_dead { now } else { self.heard }
     }
+}
+
+#[derive(Debug)]
+struct Lifeline {
+    /// How many were opened before it.
+    turn: u64,
+    /// A request that the network has doubled opens it twice.
+    calls: BTreeSet<Call>,
 }
 
 #[derive(Debug, Default)]
@@ -112,8 +127,9 @@ pub(super) struct Holds {
     holders: Metered<HolderId, BTreeMap<Scope, Holder>>,
     /// The holders that have named each open lifeline.
     named_by: MultiMap<u64, HolderId>,
-    /// The open lifelines, by name. A request that the network has doubled opens one twice.
-    lifelines: Metered<u64, BTreeSet<Call>>,
+    /// The open lifelines, by name.
+    lifelines: Metered<u64, Lifeline>,
+    opened_lifelines: u64,
     lifeline_names: Metered<Call, u64>,
     manifest: LastManifest,
 }
@@ -126,7 +142,7 @@ impl Holds {
         request: CatalogRequest,
         scope: Scope,
     ) -> Result<()> {
-        use CatalogRequest::*;
+        use CatalogRequest::{Keep, Release, ReleaseSilent, Renew, Resolve, SilentHolds};
         match request {
             Resolve { model, selector, hold: id, by_node, .. } => {
                 check_name("model", &model)?;
@@ -149,7 +165,7 @@ impl Holds {
                     self.take_renewal(step, &scope, Arc::new((request.checksum(), request)));
                 step.reply(call, Ok(CatalogResponse::Renewed { lapsed, has_lifeline }));
             }
-            Lifeline(name) => {
+            CatalogRequest::Lifeline(name) => {
                 self.open_lifeline(call, name);
                 step.reply(call, Ok(CatalogResponse::Done));
             }
@@ -184,10 +200,11 @@ impl Holds {
         scope: &Scope,
         renewal: Arc<(u64, CatalogRequest)>,
     ) -> (Vec<HoldId>, bool) {
-        let CatalogRequest::Renew { holder, name, holds, lifeline, tenures, inherited } = &renewal.1 else {
+        let CatalogRequest::Renew { holder, name, holds, lifeline, tenures, inherited, process } = &renewal.1
+        else {
             unreachable!("not a renewal")
         };
-        let renewed = self.renew(step, (*holder, name), scope.clone(), (holds, tenures), *lifeline);
+        let renewed = self.renew(step, (*holder, *process, name), scope.clone(), (holds, tenures), *lifeline);
         self.note_heir(step, *holder, scope, inherited);
         let speaker = self.holders.get_mut(holder).and_then(|by_scope| by_scope.get_mut(scope));
         speaker.expect("it has just renewed").last = Some(renewal);
@@ -223,7 +240,7 @@ impl Holds {
     fn renew(
         &mut self,
         step: &Step,
-        (holder, name): (HolderId, &str),
+        (holder, process, name): (HolderId, u64, &str),
         scope: Scope,
         (holds, tenures): (&[HoldId], &[(HoldId, Tenure)]),
         lifeline: Option<u64>,
@@ -242,17 +259,26 @@ impl Holds {
         // A process's last renewal may come after the end of its lifeline, and must not hide that.
         let last = self.holders.get(&holder).and_then(|by_scope| by_scope.get(&scope));
         let is_dead = last.is_some_and(|it| it.is_dead && lifeline.is_some() && it.lifeline == lifeline);
-        let lifeline = lifeline.filter(|name| self.lifelines.contains_key(name));
+        let earlier_lifelines = match last {
+            Some(last) if last.process == process => last.earlier_lifelines,
+            None if process == 0 => 0,
+            _ => self.opened_lifelines,
+        };
+        let counts = |name: &u64| self.lifelines.get(name).is_some_and(|it| it.turn >= earlier_lifelines);
+        let lifeline = lifeline.filter(counts);
         lifeline.into_iter().for_each(|name| self.named_by.insert(name, holder));
         let name = format!("{name:.MAX_NAME_CHARS$}");
-        let speaker = Holder { name, heard: step.now, lifeline, is_dead, last: None };
+        let speaker =
+            Holder { name, process, earlier_lifelines, heard: step.now, lifeline, is_dead, last: None };
         self.holders.entry(holder).or_default().insert(scope, speaker);
         (lapsed, lifeline.is_some())
     }
 
     /// A lifeline counts only once a renewal names it. Until then its holder may give up on it, and close it.
     fn open_lifeline(&mut self, call: Call, name: u64) {
-        self.lifelines.entry(name).or_default().insert(call);
+        let new = Lifeline { turn: self.opened_lifelines, calls: BTreeSet::new() };
+        self.lifelines.entry(name).or_insert(new).calls.insert(call);
+        self.opened_lifelines += 1;
         self.lifeline_names.insert(call, name);
     }
 
@@ -263,7 +289,7 @@ impl Holds {
     /// Gives the lifeline's name and the holders that have named it, if this was its last call. A holder that lives opens another.
     pub fn close_lifeline(&mut self, call: Call) -> Option<(u64, BTreeSet<HolderId>)> {
         let name = self.lifeline_names.remove(&call)?;
-        let calls = self.lifelines.entry(name).or_default();
+        let calls = &mut self.lifelines.get_mut(&name)?.calls;
         calls.remove(&call);
         calls.is_empty().then(|| self.lifelines.remove(&name)).map(|_| (name, self.named_by.take(&name)))
     }

@@ -693,7 +693,7 @@ impl State {
                 vec![model]
             }
             Reach::Models(models) => models,
-            Reach::All => {
+            Reach::All | Reach::Rollback(_) => {
                 self.settle_publishes(step, ..);
                 self.watchers.answer(step, &self.publishes);
                 return self.saves.advance(step, &self.nodes);

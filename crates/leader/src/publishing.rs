@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, ops::RangeBounds};
 use reshard_base::{Error, NodeId, Result};
 use reshard_plan::{Layout, ReplicaSums};
 
-use super::{Call, Pending, Step, Ticket, aligning::Alignment, confirming::Confirmation, durability};
+use super::{Call, Pending, Reach, Step, Ticket, aligning::Alignment, confirming::Confirmation, durability};
 use reshard_base::metered::{Metered, note_scan};
 use reshard_catalog::{Catalog, Command, Commit, NewGroup};
 use reshard_wire::{
@@ -152,7 +152,9 @@ impl OpenPublish {
     }
 
     fn commit_if_confirmed(&mut self, step: &mut Step, id: PublishId) {
-        if matches!(&self.phase, Phase::Confirming(round) if round.is_complete()) {
+        if matches!(&self.phase, Phase::Confirming(round) if round.is_complete())
+            && self.check_judgements(step, id)
+        {
             self.phase = Phase::Deciding;
             let commit = Commit {
                 publish: id,
@@ -166,6 +168,30 @@ impl OpenPublish {
             };
             step.propose(Pending::Commit(id), Command::Commit(commit));
         }
+    }
+
+    /// Sends back the ranks whose infinities were judged by a version that may not be the newest at the commit, and tells
+    /// whether there were none. A rollback that is on its way through the log would come first.
+    fn check_judgements(&mut self, step: &mut Step, id: PublishId) -> bool {
+        let Ok(group) = step.catalog.group(id.group) else { return true };
+        let (name, count) = (&group.sealed.model, self.closings.len());
+        let is_outdated = |by| {
+            step.catalog.models[name].visible().next_back().is_some_and(|newest| newest.info.publish != by)
+                || step
+                    .outbox
+                    .reaches
+                    .values()
+                    .any(|it| matches!(it, Reach::Rollback(model) if model == name))
+        };
+        self.closings.retain(|_, closing| !closing.judged_by.is_some_and(is_outdated));
+        if self.closings.len() == count {
+            return true;
+        }
+        for (call, _) in self.calls.extract_if(.., |_, rank| !self.closings.contains_key(rank)) {
+            step.reply(call, Ok(CatalogResponse::JudgeAgain));
+        }
+        self.phase = Phase::Collecting;
+        false
     }
 
     /// What the ranks gave, merged.

@@ -83,6 +83,10 @@ impl Writer {
         self.tell(client::Writer::refuse_divergence);
     }
 
+    fn note_trained_are_finite(&self) {
+        self.tell(client::Writer::note_trained_are_finite);
+    }
+
     fn vouch(&self) {
         self.tell(client::Writer::vouch);
     }

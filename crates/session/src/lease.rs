@@ -68,6 +68,8 @@ pub(super) struct Leases {
     is_closed: bool,
     /// The checksum of the last renewal that the leader answered.
     last_renewal: Option<u64>,
+    /// The id that it was made under.
+    renewed_as: Option<HolderId>,
     /// Whether it has held for a reader that can't be given its lifeline.
     has_reader_apart: bool,
     /// Whether the last claim could not be made.
@@ -96,6 +98,7 @@ impl Leases {
             unreleased: BTreeSet::new(),
             is_closed: false,
             last_renewal: None,
+            renewed_as: None,
             has_reader_apart: false,
             claims_fail: false,
             surveys_fail: false,
@@ -116,8 +119,13 @@ impl Leases {
             lifeline,
             tenures: tenures.filter(|(_, tenure)| *tenure > Tenure::Lease).collect(),
             inherited: self.inherited.iter().copied().chain(sole).collect(),
+            process: if self.claims.is_some() { checksum(&Hash::of(&encode(&self.secret)).0) } else { 0 },
         };
         Round { request, held }
+    }
+
+    fn has_been_heard(&self) -> bool {
+        self.renewed_as == Some(self.holder)
     }
 
     /// There is none once it is closed.
@@ -282,6 +290,10 @@ impl Lease {
         if session.own.is_some() && session.leases.lock().count == 0 {
             // Its first round of renewals may not have found the token yet.
             Box::pin(session.survey_claims()).await;
+        }
+        if session.own.is_some() && !session.leases.lock().has_been_heard() {
+            // The leader would take the end of the last process's lifeline for this one's death.
+            Box::pin(session.renew_naming(None, false)).await?;
         }
         let id = session.leases.lock().next_id(model);
         // The node's end is about to close the reader's connection.
@@ -548,7 +560,10 @@ impl Session {
             } else {
                 expect!(self.call(&round.request).await?, CatalogResponse::Renewed { lapsed, has_lifeline } => (lapsed, has_lifeline))?
             };
-            self.leases.lock().last_renewal = Some(checksum);
+            {
+                let mut leases = self.leases.lock();
+                (leases.last_renewal, leases.renewed_as) = (Some(checksum), Some(holder));
+            }
             self.note_renewed(round, lapsed).await;
             return Ok(has_lifeline || !is_proof && lifeline.is_some());
         }
@@ -590,7 +605,7 @@ fn explain(error: Error, model: &str, number: u64) -> Error {
             "version {number} of model {model:?} is gone: either it was deleted while its hold had lapsed, or a forced \
              majority lost the version or its hold; read or hold another version. Once no renewal has reached the catalog \
              for 30 s, an operator may release any hold, and a read's lease yields to a publish that needs its room. After \
-             an hour, only what `hold` or `stage` returned is still held"
+             an hour, a lease ends too"
         )),
         _ => error,
     }

@@ -284,7 +284,8 @@ class Publisher(ClosingAfterCommits):
                 self._quantiser.quantise(scan, call)
             self._binding.download(scan)
             if self._unchecked is not None:
-                check_first_step(scan, self._unchecked, self._dtypes)
+                if check_first_step(scan, self._unchecked, self._dtypes):
+                    self._writer._native.note_trained_are_finite()
                 self._unchecked = None
             return self._binding
         except BaseException as error:

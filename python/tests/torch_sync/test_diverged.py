@@ -2,6 +2,7 @@
 
 import math
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
@@ -73,22 +74,44 @@ def test_a_new_infinity_is_found_beyond_the_sample_that_ends_a_fill(store, model
     store.remove_model(model)
 
 
+def lose_every_extent(cluster) -> None:
+    for index in range(3):
+        cluster.kill(index)
+    for path in extent_sizes(cluster.folder):
+        path.unlink()
+    for index in range(3):
+        cluster.restart(index)
+
+
 def test_an_infinity_that_no_store_can_judge_is_refused(own_cluster, model):
     source = {"w": torch.randn(1 << 18)}
     with reshard.connect(own_cluster.url) as store:
         with Publisher(store, model, source) as publisher:
             first = publisher.publish().wait()
-        for index in range(3):
-            own_cluster.kill(index)
-        for path in extent_sizes(own_cluster.folder):
-            path.unlink()
-        for index in range(3):
-            own_cluster.restart(index)
+        lose_every_extent(own_cluster)
         source["w"][7] = math.inf
-        with pytest.raises(reshard.Unavailable, match="a weight is infinite"):
+        with pytest.raises(reshard.Unavailable, match=r"a weight is infinite in tensor .w."):
             Publisher(store, model, source).publish()
         source["w"][7] = 1
         assert Publisher(store, model, source).publish().wait() == first + 1
+
+
+def test_a_mask_passes_once_the_newest_version_is_lost(own_cluster, model):
+    """The open publisher's last version is gone, and the new one's module says what is trained."""
+    source, layer = weights(0), torch.nn.Linear(512, 512)
+    layer.register_buffer("mask", source["mask"])
+    with reshard.connect(own_cluster.url) as store:
+        store.configure(model, retain=9)
+        with Publisher(store, f"{model}-new", layer) as earlier:
+            earlier.publish().wait()
+        publisher = Publisher(store, model, source)
+        for step in range(2):
+            source["a"][step] = 1
+            publisher.publish().wait()
+        store.remove(model, 2)
+        lose_every_extent(own_cluster)
+        assert publisher.publish().wait() == 3
+        assert Publisher(store, f"{model}-new", layer).publish().wait() == 2
 
 
 def test_a_mask_is_judged_once_the_stores_are_back(own_cluster, model):
@@ -141,6 +164,38 @@ def test_what_was_rolled_back_is_not_old(cluster, model, place, delta, undo, val
         versions = store.versions(model)
         assert_refused(publisher, "b", fault)
         assert store.versions(model) == versions
+
+
+@pytest.mark.parametrize("undo", ["revert", "remove"])
+@pytest.mark.parametrize("is_mask", [True, False])
+def test_a_publish_that_a_rollback_overtakes_is_judged_again(store, model, undo, is_mask):
+    """The commit waits for the second rank, which has no infinity."""
+    store.configure(model, retain=9)
+    launch, parts = store.launch(), [torch.zeros(100), torch.zeros(100)]
+
+    def open_rank(rank):
+        shards = [reshard.Shard(f"w{rank}", parts[rank], (0,), (100,))]
+        return store.writer(model, shards, rank=rank, world_size=2, launch=launch)
+
+    with ThreadPoolExecutor(2) as pool:
+        ranks = list(pool.map(open_rank, range(2)))
+    for step in (1, 2):
+        parts[0][:2] = torch.tensor([step, math.inf if is_mask or step == 2 else 0])
+        for commit in [it.publish(step=step) for it in ranks]:
+            commit.wait()
+    ranks[0]._native.refuse_divergence()
+    parts[0][0] = 3
+    commits = [ranks[0].publish(step=3)]
+    store.revert(model, 1) if undo == "revert" else store.remove(model, 2)
+    versions = store.versions(model)
+    commits.append(ranks[1].publish(step=3))
+    for commit in commits:
+        if is_mask:
+            assert store.get(model, "w0", version=commit.wait())[:2].tolist() == [3, math.inf]
+            continue
+        with pytest.raises(reshard.Error, match=r"tensor .w0. has .*infinite") as raised:
+            commit.wait()
+        assert (raised.value.code, store.versions(model)) == ("diverged", versions)
 
 
 def test_a_nan_that_the_newest_version_has_too_is_refused(store, model, place):

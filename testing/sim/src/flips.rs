@@ -83,6 +83,10 @@ impl Inlet for FlippingInlet {
         self.0.fill(index, Pages::new(damaged))
     }
 
+    fn screen(&self, index: u32, old: Option<&[u8]>, new: &[u8]) -> Result<Option<String>> {
+        self.0.screen(index, old, new)
+    }
+
     fn tamper(&self, bytes: &mut [u8]) {
         if mishap(0.15) {
             note("origin flipped", ());

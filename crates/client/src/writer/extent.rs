@@ -49,7 +49,6 @@ impl Extent {
             (footprint.compared, footprint.changed) = (0, 0);
         }
         let turn = rank.turn + index - rank.layout.extents_of(rank.rank).start;
-        let whole = Arc::from(whole);
         let offer = Arc::new(Offer { rank, turn, seal, link, whole: Arc::downgrade(&whole) });
         Self { offer, whole, footprint }
     }

@@ -17,6 +17,7 @@ use tokio::{
 
 use super::{
     fate::{Fate, Outcome},
+    judge::Case,
     packed::Packed,
     rank::Rank,
     seat::Seat,
@@ -42,6 +43,8 @@ pub(super) struct Job {
 /// What the caller's thread knows once it has copied its arrays.
 pub(super) struct Copied {
     pub replicas: ReplicaSums,
+    /// Its infinities, and how long they may wait to be judged again.
+    pub case: Option<Box<(Case, Duration)>>,
     /// All but the time of the stores.
     pub times: RankTimes,
     pub at: Instant,

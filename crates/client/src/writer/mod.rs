@@ -11,8 +11,8 @@ mod extent;
 mod fate;
 mod fill;
 mod inbox;
+mod judge;
 mod memory;
-mod newest;
 mod options;
 mod packed;
 mod progress;
@@ -35,8 +35,9 @@ pub use commit::Commit;
 use commit::Launch;
 use fate::Outcome;
 use fill::Fill;
-use futures::{FutureExt, future::OptionFuture};
+use futures::future::OptionFuture;
 use inbox::{Copied, Job, Unbegun, Vacancy, ms};
+use judge::Judge;
 pub use memory::{
     Compared, Inlet, RankLayout, WholeBytes, WriterMemory,
     device::{Comparer, DeviceSnapshot, DeviceSource},
@@ -54,7 +55,7 @@ use reshard_wire::{
 };
 pub use seat::StepLog;
 use seat::{Place, Seat};
-use snapshot::{Habits, Snapshot};
+use snapshot::Snapshot;
 use steps::Given;
 pub(crate) use succession::LastWriters;
 use tokio::{
@@ -161,18 +162,9 @@ impl<Memory: WriterMemory> Writer<Memory> {
         let memory =
             make_memory(RankLayout { layout, rank: options.rank, hosts: rank.hosts, shards, environment })
                 .await?;
-        let filling = (rank.clone(), launch.clone(), memory.inlet());
-        let start_fill = Box::new(move |extents, purpose| {
-            Fill::start(&filling.0, &filling.1, extents, purpose, filling.2.clone())
-        });
-        let asking = (rank.clone(), launch.model.clone());
-        let ask_newest = Box::new(move || {
-            let (rank, model) = asking.clone();
-            async move { newest::ask(&rank, &model).await }.boxed()
-        });
-        let habits = Habits { deltas: store.session().delta, screens: false };
-        let snapshot =
-            Snapshot::new(memory, rank.layout.extents_of(rank.rank), habits, (start_fill, ask_newest));
+        let deltas = store.session().delta;
+        let fill = deltas.then(|| Fill::start(&rank, &launch, memory.inlet())).flatten();
+        let snapshot = Snapshot::new(memory, rank.layout.extents_of(rank.rank), deltas, fill);
         let has_launch = options.launch.is_some();
         Ok(Self {
             launch,
@@ -193,7 +185,14 @@ impl<Memory: WriterMemory> Writer<Memory> {
     /// It keeps a diverged step from the readers, for under 3% of a sparse publish's time. A writer starts without it
     /// because it stores any bits, so call it for weights that are served. See `journal/diverged-steps.md`.
     pub fn refuse_divergence(&mut self) {
-        self.snapshot.habits.screens = true;
+        let (rank, launch, inlet) = (self.rank.clone(), self.launch.clone(), self.snapshot.inlet());
+        self.snapshot.judge = Some(Judge { rank, launch, inlet, are_trained_finite: false });
+    }
+
+    /// Says that no trained tensor of the next publish has an infinity. The others' then pass if the newest version is lost.
+    #[doc(hidden)]
+    pub fn note_trained_are_finite(&mut self) {
+        self.snapshot.judge.iter_mut().for_each(|judge| judge.are_trained_finite = true);
     }
 
     /// Makes the next publish's step a mere label, which may repeat, fall or be left out. The group's count of its
@@ -325,13 +324,14 @@ impl<Memory: WriterMemory> Writer<Memory> {
         jobs.try_send(job).map_err(|_| self.rank.ended())?;
         // A job that is skipped, or fails, stops listening, and its outcome says why.
         let impatience = || async { after(timeout / 2, ready.closed()).await };
-        let mut updated = self.snapshot.update(arrays, impatience, |extent| _ = ready.send(extent)).await;
-        if !ready.is_closed() {
-            updated = updated.and_then(|sums| self.snapshot.ensure_judged().map(|()| sums));
-        }
+        let updated = self.snapshot.update(arrays, impatience, |extent| _ = ready.send(extent)).await;
+        let case =
+            self.snapshot.take_case().or_else(|error| if ready.is_closed() { Ok(None) } else { Err(error) });
         let times = RankTimes { copy_ms: ms(began.elapsed()), ..spent };
-        let replicas = updated.inspect_err(|error| self.rank.fail(error))?;
-        _ = finished.send(Copied { replicas, times, at: Instant::now() });
+        let (replicas, case) =
+            updated.and_then(|sums| Ok((sums, case?))).inspect_err(|error| self.rank.fail(error))?;
+        let case = case.map(|case| Box::new((case, timeout / 2)));
+        _ = finished.send(Copied { replicas, case, times, at: Instant::now() });
         self.rank.last_writer.note_publish(&fate);
         Ok(Commit { launch: self.launch.clone(), given, fate })
     }

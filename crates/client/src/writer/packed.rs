@@ -1,5 +1,7 @@
 //! An extent that is ready to be sent.
 
+use std::sync::Arc;
+
 use reshard_plan::{Checksums, Summed};
 use reshard_wire::Footprint;
 
@@ -19,7 +21,7 @@ pub(super) enum Difference {
 /// One extent of a publish, ready to be sent.
 pub(super) struct Packed {
     pub index: u32,
-    pub whole: Box<dyn WholeBytes>,
+    pub whole: Arc<dyn WholeBytes>,
     pub sums: Checksums,
     pub difference: Difference,
     /// It has no stored bytes yet.

@@ -133,7 +133,7 @@ async fn commit(
         store_all(rank, upload).await?;
         replicas.await.map_err(|_| rank.ended())
     };
-    let Copied { replicas, times, at } = first_round.await.inspect_err(|error| rank.fail(error))?;
+    let Copied { replicas, mut case, times, at } = first_round.await.inspect_err(|error| rank.fail(error))?;
     let times = RankTimes { store_ms: ms(at.elapsed()), ..times };
     // A rank without replicas has nothing to be asked for later.
     let mut replica_sums = replicas.boxes.is_empty().then(Vec::new);
@@ -153,6 +153,7 @@ async fn commit(
                 stand_ins_rest_on: upload.stand_ins_rest_on(),
                 awaited_publishes,
                 times,
+                judged_by: case.as_ref().and_then(|case| case.0.judged_by()),
             };
             let response = rank.send_receipt(upload.publish(), extents, Some(closing)).await?;
             if let CatalogResponse::Committed { version, durability, is_unchanged, trail } = response {
@@ -163,6 +164,13 @@ async fn commit(
             if response == CatalogResponse::ReplicasDiffer {
                 replica_sums = Some(replicas.boxes.clone());
                 continue;
+            }
+            if let (CatalogResponse::JudgeAgain, Some((case, patience))) = (&response, case.as_deref_mut()) {
+                sleep(PAUSE_PER_REDO * redos).await;
+                match Box::pin(case.judge(sleep(*patience))).await {
+                    Ok(()) => continue,
+                    Err(error) => break 'storing error,
+                }
             }
             let (lost, durability, needs_chains) = expect!(
                 response,

@@ -4,19 +4,22 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
     pin::{Pin, pin},
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
-use futures::{FutureExt, future::BoxFuture};
+use futures::FutureExt;
 use parking_lot::Mutex;
-use reshard_base::{Error, Result};
+use reshard_base::{ErrorCode, Result};
 use reshard_plan::{Checksums, NonFinite, ReplicaSums, Update, Updated};
 use reshard_wire::Footprint;
 
 use super::{
-    fill::{Fill, Filled, Purpose, Sluice},
-    memory::{Compared, WriterMemory},
-    newest::HasBytes,
+    fill::{Fill, Filled, Sluice},
+    judge::{Case, Judge, Suspect},
+    memory::{Compared, Inlet, WriterMemory},
     packed::{Difference, Packed},
 };
 
@@ -38,57 +41,36 @@ impl Packed {
         let compared = changed.map_or(0, |_| lanes);
         let footprint =
             Footprint { stored_bytes: 0, elements: lanes, compared, changed: changed.unwrap_or(0) };
-        Self { index, whole, sums, difference, footprint }
+        Self { index, whole: whole.into(), sums, difference, footprint }
     }
-}
-
-/// What a rank does in every publish.
-#[derive(Clone, Copy)]
-pub(super) struct Habits {
-    pub deltas: bool,
-    /// Whether it refuses a step that has diverged.
-    pub screens: bool,
-}
-
-/// Starts to fill these extents from the model's newest version, if there is one.
-pub(super) type StartFill = Box<dyn Fn(Vec<u32>, Purpose) -> Option<Fill> + Send + Sync>;
-
-/// Asks for the model's newest version, if there is one.
-pub(super) type AskNewest = Box<dyn Fn() -> BoxFuture<'static, Result<Option<HasBytes>>> + Send + Sync>;
-
-/// An extent that has a weight which isn't finite.
-struct Suspect {
-    packed: Packed,
-    /// The checksums of the old bytes, if those had all such weights too.
-    excused_by: Option<Checksums>,
 }
 
 /// A rank's one copy of its boxes. Each publish is compared with it, and brings it up to date.
 pub(super) struct Snapshot<Memory> {
     memory: Memory,
     extents: Range<u32>,
-    pub habits: Habits,
+    deltas: bool,
     /// The checksums of each extent that has been filled or compared, unless its last comparison didn't finish.
     sums: BTreeMap<u32, Checksums>,
     /// Those that were filled with gaps, and haven't been compared since.
     with_gaps: BTreeSet<u32>,
     fill: Option<Fill>,
-    start_fill: StartFill,
-    ask_newest: AskNewest,
-    /// While it is `Some`, it takes the suspects, which aren't handed on.
-    unjudged: Option<Mutex<Vec<Suspect>>>,
+    /// Present if it refuses a step that has diverged.
+    pub judge: Option<Judge>,
+    /// The extents that aren't handed on until they are judged.
+    suspects: Mutex<Vec<(Packed, Suspect)>>,
+    /// The last update's suspects, or why it has kept them back.
+    case: Result<Option<Case>>,
 }
 
 impl<Memory: WriterMemory> Snapshot<Memory> {
-    pub fn new(
-        memory: Memory,
-        extents: Range<u32>,
-        habits: Habits,
-        (start_fill, ask_newest): (StartFill, AskNewest),
-    ) -> Self {
-        let fill = habits.deltas.then(|| start_fill(extents.clone().collect(), Purpose::Deltas)).flatten();
-        let (sums, with_gaps) = Default::default();
-        Self { memory, extents, habits, sums, with_gaps, fill, start_fill, ask_newest, unjudged: None }
+    pub fn new(memory: Memory, extents: Range<u32>, deltas: bool, fill: Option<Fill>) -> Self {
+        let (sums, with_gaps, judge, suspects) = Default::default();
+        Self { memory, extents, deltas, sums, with_gaps, fill, judge, suspects, case: Ok(None) }
+    }
+
+    pub fn inlet(&self) -> Arc<dyn Inlet> {
+        self.memory.inlet()
     }
 
     /// Refuses arrays that don't fit their shards.
@@ -98,7 +80,7 @@ impl<Memory: WriterMemory> Snapshot<Memory> {
 
     /// Makes the snapshot equal to the arrays, and hands each extent to `ready` as soon as it is.
     ///
-    /// The fill for deltas gets one `impatience`, and [judging](Self::judge) another.
+    /// The fill gets one `impatience`, and [judging](Self::judge) another.
     pub async fn update<Impatience: Future>(
         &mut self,
         arrays: &Memory::Arrays<'_>,
@@ -106,61 +88,46 @@ impl<Memory: WriterMemory> Snapshot<Memory> {
         ready: impl Fn(Packed) + Sync,
     ) -> Result<ReplicaSums> {
         let (mut sluice, mut first) = (Sluice::new(ready), pin!(impatience().fuse()));
-        self.unjudged = Some(Mutex::default());
         let all = self.extents.clone().collect();
         let unfilled = self.compare_as_filled(arrays, all, first.as_mut(), &mut sluice).await?;
         self.compare(arrays, unfilled, &|packed| sluice.pass(packed))?;
-        let suspects = self.unjudged.take().unwrap_or_default().into_inner();
-        if !suspects.is_empty() {
-            self.judge(arrays, suspects, pin!(impatience()), &mut sluice).await?;
-        }
+        self.judge(impatience()).await?.into_iter().for_each(|packed| sluice.pass(packed));
         sluice.drain(first).await;
         self.memory.replica_sums(arrays)
     }
 
-    /// An infinity is old only if the model's newest version has it. So a suspect whose old bytes weren't that version's
-    /// is filled from there, and compared again. One that can't be isn't handed on: see [`Self::ensure_judged`].
-    async fn judge(
-        &mut self,
-        arrays: &Memory::Arrays<'_>,
-        suspects: Vec<Suspect>,
-        mut impatience: Pin<&mut impl Future>,
-        sluice: &mut Sluice<impl Fn(Packed) + Sync>,
-    ) -> Result<()> {
-        let indices = suspects.iter().map(|suspect| suspect.packed.index);
-        let mut sums = BTreeMap::from_iter(indices.filter_map(|index| self.sums.remove_entry(&index)));
-        let newest = tokio::select! {
-            biased;
-            newest = (self.ask_newest)() => newest?,
-            _ = &mut impatience => return Ok(()),
-        };
-        for Suspect { packed, excused_by } in suspects {
-            // A first version may have any infinity.
-            if newest.as_ref().is_none_or(|has| excused_by.is_some_and(|old| has(packed.index, old))) {
-                self.sums.extend(sums.remove_entry(&packed.index));
-                sluice.pass(packed);
+    /// Gives the suspects, unless they couldn't be judged: see [`Self::take_case`]. Their bytes then excuse nothing later.
+    async fn judge(&mut self, impatience: impl Future) -> Result<Vec<Packed>> {
+        let (held, suspects): (Vec<Packed>, Vec<_>) = self.suspects.get_mut().drain(..).unzip();
+        let Some(judge) = &mut self.judge else { return Ok(held) };
+        let judge =
+            Judge { are_trained_finite: std::mem::take(&mut judge.are_trained_finite), ..judge.clone() };
+        if held.is_empty() {
+            return Ok(held);
+        }
+        let sums = Vec::from_iter(held.iter().filter_map(|packed| self.sums.remove_entry(&packed.index)));
+        let mut case = Case::new(judge, suspects);
+        match Box::pin(case.judge(impatience)).await {
+            Ok(()) => {
+                self.sums.extend(sums);
+                self.case = Ok(Some(case));
+                Ok(held)
+            }
+            Err(error) if error.code == ErrorCode::Diverged => Err(error),
+            Err(error) => {
+                self.case = Err(error);
+                Ok(Vec::new())
             }
         }
-        self.fill = (self.start_fill)(sums.keys().copied().collect(), Purpose::Judging);
-        let mut late = self.compare_as_filled(arrays, sums.into_keys().collect(), impatience, sluice).await?;
-        late.retain(|index| self.sums.contains_key(index));
-        self.compare(arrays, late, &|packed| sluice.pass(packed)).map(drop)
     }
 
     /// Fails if the last update has kept back an infinity that it couldn't judge.
-    pub fn ensure_judged(&self) -> Result<()> {
-        if self.sums.len() == self.extents.len() {
-            return Ok(());
-        }
-        Err(Error::unavailable(
-            "a weight is infinite, and the stores don't give the model's newest version, which would show whether it \
-             was finite, so this step isn't published; make a new Publisher once `reshard status` shows that version \
-             as readable, or give it `allow_nonfinite=True` if the model is meant to have such values",
-        ))
+    pub fn take_case(&mut self) -> Result<Option<Case>> {
+        std::mem::replace(&mut self.case, Ok(None))
     }
 
     /// While the snapshot is being filled, it compares each extent as that arrives. It stops the fill when `impatience`
-    /// ends. It stops the first also if a sample of the extents gives no delta, as after a trainer has started on other
+    /// ends. It also stops it if a sample of the extents gives no delta, as after a trainer has started on other
     /// weights. It gives the extents that are left.
     async fn compare_as_filled(
         &mut self,
@@ -171,7 +138,7 @@ impl<Memory: WriterMemory> Snapshot<Memory> {
     ) -> Result<BTreeSet<u32>> {
         if let Some(mut fill) = self.fill.take() {
             let (mut compared, mut deltas) = (0, 0);
-            while !left.is_empty() && (deltas > 0 || compared < fill.sample || self.unjudged.is_none()) {
+            while !left.is_empty() && (deltas > 0 || compared < fill.sample) {
                 let filled = tokio::select! {
                     biased;
                     true = sluice.release_one() => continue,
@@ -181,10 +148,9 @@ impl<Memory: WriterMemory> Snapshot<Memory> {
                 if filled.is_empty() {
                     break;
                 }
-                let mut extents = BTreeSet::from_iter(filled.iter().map(|filled| filled.index));
+                let extents = BTreeSet::from_iter(filled.iter().map(|filled| filled.index));
                 left.retain(|index| !extents.contains(index));
                 compared += self.note_filled(filled, sluice);
-                extents.retain(|index| self.unjudged.is_some() || self.sums.contains_key(index));
                 deltas += self.compare(arrays, extents, &|packed| sluice.pass(packed))?;
             }
             self.note_filled(fill.stop(), sluice);
@@ -210,7 +176,7 @@ impl<Memory: WriterMemory> Snapshot<Memory> {
         extents: BTreeSet<u32>,
         ready: &(impl Fn(Packed) + Sync),
     ) -> Result<usize> {
-        let (Habits { deltas, screens }, count) = (self.habits, AtomicUsize::new(0));
+        let (deltas, screens, count) = (self.deltas, self.judge.is_some(), AtomicUsize::new(0));
         let (known, unknown): (Vec<_>, Vec<_>) =
             extents.into_iter().partition(|index| self.sums.contains_key(index));
         let (with_gaps, known) = known.into_iter().partition(|index| self.with_gaps.remove(index));
@@ -222,18 +188,17 @@ impl<Memory: WriterMemory> Snapshot<Memory> {
             }
             let sums = extents.iter().filter_map(|index| self.sums.remove_entry(index));
             let sums = Mutex::new(BTreeMap::from_iter(sums));
-            // A device looks at its old bytes only for a delta.
-            let update =
-                Update { has_old, wants_delta: has_bytes && (deltas || self.unjudged.is_none()), screens };
+            let update = Update { has_old, wants_delta: has_bytes && deltas, screens };
             self.memory.compare(arrays, &extents, update, &|compared| {
                 let before = sums.lock().insert(compared.index, compared.updated.sums.clone());
                 let non_finite = compared.updated.non_finite;
                 let excused_by = (non_finite == NonFinite::Old).then(|| before.clone()).flatten();
                 let packed = Packed::new(compared, before, deltas);
                 count.fetch_add(matches!(packed.difference, Difference::Delta { .. }).into(), Relaxed);
-                if let Some(unjudged) = self.unjudged.as_ref().filter(|_| non_finite != NonFinite::Absent) {
+                if non_finite != NonFinite::Absent {
                     let excused_by = excused_by.filter(|_| packed.difference != Difference::Unknown);
-                    return unjudged.lock().push(Suspect { packed, excused_by });
+                    let suspect = Suspect { index: packed.index, whole: packed.whole.clone(), excused_by };
+                    return self.suspects.lock().push((packed, suspect));
                 }
                 ready(packed);
             })?;
@@ -245,11 +210,11 @@ impl<Memory: WriterMemory> Snapshot<Memory> {
 
 #[cfg(test)]
 mod tests {
+    use reshard_base::Error;
     use reshard_plan::Summed;
     use std::{
         future::pending,
         panic::{AssertUnwindSafe, catch_unwind},
-        sync::Arc,
     };
 
     use tokio::{
@@ -257,10 +222,7 @@ mod tests {
         time::{Duration, Instant, sleep},
     };
 
-    use super::{
-        super::memory::{Inlet, pages::Pages},
-        *,
-    };
+    use super::{super::memory::pages::Pages, *};
 
     const FAILS: u8 = 98;
     const PANICS: u8 = 99;
@@ -306,12 +268,7 @@ mod tests {
     }
 
     fn snapshot(deltas: bool) -> Snapshot<Byte> {
-        Snapshot::new(
-            Byte(0),
-            0..1,
-            Habits { deltas, screens: false },
-            (Box::new(|_, _| None), Box::new(|| unreachable!("these tests screen nothing"))),
-        )
+        Snapshot::new(Byte(0), 0..1, deltas, None)
     }
 
     fn update(

@@ -100,7 +100,7 @@ impl Feed {
         let (sums, memory) = session.environment.blocking(move || (Checksums::of(&memory), memory)).await;
         let (holding, released) = oneshot::channel();
         let pages = Mutex::new(Some((Pages::new(memory), holding)));
-        let whole = Box::new(Passing { index, source: source.clone(), pages });
+        let whole = Arc::new(Passing { index, source: source.clone(), pages });
         let footprint = Footprint { elements: layout.lanes(index).count() as u64, ..Footprint::default() };
         // The stores make the deltas. A rank would have to keep its own until the commit, which has no bound.
         let difference = if session.delta { Difference::Unknown } else { Difference::Whole };
@@ -164,7 +164,12 @@ impl Store {
             let passed = extents.try_for_each_concurrent(STORED_AT_ONCE, pass).await;
             passed.inspect_err(|error| feeds.iter().for_each(|feed| feed.rank.fail(error)))?;
             // Any replicas were compared when the version was first published.
-            let copied = || Copied { replicas: ReplicaSums::default(), times: Default::default(), at: began };
+            let copied = || Copied {
+                replicas: ReplicaSums::default(),
+                case: None,
+                times: Default::default(),
+                at: began,
+            };
             finished.into_iter().for_each(|rank| _ = rank.send(copied()));
             commit.wait(timeout).await
         };

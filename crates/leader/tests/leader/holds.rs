@@ -24,6 +24,7 @@ fn renewal(holder: HolderId, holds: &[HoldId]) -> CatalogRequest {
         lifeline: Some(LIFELINE),
         tenures: vec![],
         inherited: vec![],
+        process: 0,
     }
 }
 
@@ -111,6 +112,38 @@ fn only_the_lifeline_that_a_holder_counts_on_shows_its_death() {
         rig.handle(Event::Hangup(call));
     }
     assert_eq!(lasts(&mut rig, &[]), Some(3601));
+}
+
+#[test]
+fn a_dead_processs_late_renewal_does_not_end_its_successors_hold() {
+    let of = |process, lifeline, holds: &[HoldId]| {
+        let (name, holds, tenures, inherited) = ("node".into(), holds.to_vec(), vec![], vec![]);
+        CatalogRequest::Renew { holder: HOLDER, name, holds, lifeline, tenures, inherited, process }
+    };
+    let open = |rig: &mut Rig, process, name, holds: &[HoldId]| {
+        let call = rig.send(CatalogRequest::Lifeline(name));
+        let counts = CatalogResponse::Renewed { lapsed: vec![], has_lifeline: true };
+        assert_eq!(rig.ask(of(process, Some(name), holds)), Ok(counts));
+        call
+    };
+    for successor_has_lifeline in [false, true] {
+        let (mut rig, hold) = (Rig::with_version(), HoldId::new(HOLDER, 1));
+        rig.send(of(1, None, &[]));
+        let dead = open(&mut rig, 1, 10, &[]);
+        rig.send(of(2, None, &[]));
+        successor_has_lifeline.then(|| open(&mut rig, 2, 20, &[]));
+        rig.send(resolve(hold));
+        rig.send(keep(hold, Tenure::UntilClosed, None));
+        rig.pass(1, &[]);
+        rig.send(of(1, Some(10), &[]));
+        rig.handle(Event::Hangup(dead));
+        assert_eq!(lasts(&mut rig, &[]), None);
+        // The successor's own death still shows.
+        rig.send(of(2, None, &[hold]));
+        let own = open(&mut rig, 2, 21, &[hold]);
+        rig.handle(Event::Hangup(own));
+        assert_eq!(lasts(&mut rig, &[]), Some(31));
+    }
 }
 
 #[test]
@@ -215,6 +248,7 @@ fn a_reader_that_has_taken_a_hold_over_does_not_end_it_for_the_others_that_share
         lifeline: None,
         tenures: vec![],
         inherited: vec![],
+        process: 0,
     };
     rig.send(reader(&[hold]));
     rig.pass(100, &[reader(&[])]);
@@ -312,8 +346,15 @@ fn a_lease_that_is_raised_just_before_it_yields_stays() {
 fn a_hold_that_a_read_has_brought_back_as_a_lease_counts_as_lapsed() {
     let (mut rig, hold, _) = with_hold_for(Tenure::Lease);
     let (holder, name, tenures) = (HOLDER, "worker".into(), vec![(hold, Tenure::UntilClosed)]);
-    let renewal =
-        CatalogRequest::Renew { holder, name, holds: vec![hold], lifeline: None, tenures, inherited: vec![] };
+    let renewal = CatalogRequest::Renew {
+        holder,
+        name,
+        holds: vec![hold],
+        lifeline: None,
+        tenures,
+        inherited: vec![],
+        process: 0,
+    };
     let renewed = |lapsed| Ok(CatalogResponse::Renewed { lapsed, has_lifeline: false });
     assert_eq!(rig.ask(renewal.clone()), renewed(vec![hold]));
     rig.send(keep(hold, Tenure::UntilClosed, None));
@@ -351,6 +392,7 @@ fn a_node_that_has_seen_a_holds_claim_close_speaks_for_its_taker() {
     rig.change_leader();
     rig.pass(1, &[renewal(HolderId(8), &[hold])]);
     let (holder, (name, holds, lifeline, tenures)) = (HolderId(8), Default::default());
-    let heir = CatalogRequest::Renew { holder, name, holds, lifeline, tenures, inherited: vec![hold] };
+    let heir =
+        CatalogRequest::Renew { holder, name, holds, lifeline, tenures, inherited: vec![hold], process: 0 };
     assert_eq!(lasts(&mut rig, &[heir]), Some(30));
 }

@@ -99,7 +99,15 @@ impl Fleet {
             lifeline,
         }));
         let (holder, holds, tenures) = (HolderId(id as u32), Vec::new(), Vec::new());
-        self.send(CatalogRequest::Renew { holder, name, holds, lifeline, tenures, inherited: vec![] });
+        self.send(CatalogRequest::Renew {
+            holder,
+            name,
+            holds,
+            lifeline,
+            tenures,
+            inherited: vec![],
+            process: 0,
+        });
         self.watch();
     }
 

@@ -50,6 +50,32 @@ fn numbers(numbers: &[u64]) -> Result<CatalogResponse> {
 }
 
 #[test]
+fn infinities_are_judged_again_if_a_rollback_comes_before_their_commit() {
+    let [second, third] = [1, 2].map(|sequence| PublishId { sequence, ..FIRST });
+    let judged_by = |publish| {
+        let CatalogRequest::Receipt(mut receipt) = closing(third, 0, [1, 2], Default::default()) else {
+            unreachable!()
+        };
+        receipt.closing.as_mut().unwrap().judged_by = Some(publish);
+        CatalogRequest::Receipt(receipt)
+    };
+    let removal = Change::Remove { model: MODEL.into(), version: Some(2) };
+    for rollback in [revert(7, 1), CatalogRequest::Change { request: 7.into(), change: removal }] {
+        for is_on_its_way in [false, true] {
+            let mut rig = Rig::with_version();
+            commit(&mut rig, 1);
+            rig.stalled = is_on_its_way;
+            rig.send(rollback.clone());
+            rig.confirm_all();
+            assert_eq!(confirmed(&mut rig, judged_by(second)), Ok(CatalogResponse::JudgeAgain));
+            rig.resume();
+            let outcome = confirmed(&mut rig, judged_by(FIRST));
+            assert!(matches!(outcome, Ok(CatalogResponse::Committed { .. })), "{outcome:?}");
+        }
+    }
+}
+
+#[test]
 fn a_revert_is_made_once_wakes_readers_and_leaves_the_writers_open() {
     let mut rig = Rig::with_version();
     commit(&mut rig, 1);

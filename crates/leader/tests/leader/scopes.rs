@@ -38,6 +38,7 @@ fn another_scope_can_neither_renew_a_hold_nor_declare_its_holder_dead() {
         rig.pass(1, &[]);
         let lifeline = rig.send(CatalogRequest::Lifeline(1));
         let renewed = rig.ask(CatalogRequest::Renew {
+            process: 0,
             tenures: vec![],
             inherited: vec![],
             holder,

@@ -201,7 +201,7 @@ fn only_the_last_renewal_is_repeated_and_only_for_its_own_scope_and_leader() {
     });
     let [earlier, last] = [vec![], vec![hold]].map(|holds| {
         let (name, lifeline, tenures, inherited) = Default::default();
-        let renewal = CatalogRequest::Renew { holder, name, holds, lifeline, tenures, inherited };
+        let renewal = CatalogRequest::Renew { holder, name, holds, lifeline, tenures, inherited, process: 0 };
         rig.send(renewal.clone());
         repeating(Repeat::Renewal { holder, checksum: renewal.checksum() })
     });

@@ -99,6 +99,8 @@ pub struct Screen<'a> {
     /// Whether the old bytes that it is given are an earlier state of the weights.
     has_old: bool,
     passed: NonFinite,
+    /// Where the first infinity that it has passed is in the snapshot.
+    first_passed: Option<u64>,
 }
 
 impl SnapshotPlan {
@@ -106,7 +108,33 @@ impl SnapshotPlan {
     pub fn screen(&self, layout: &Layout, extent: u32, has_old: bool) -> Screen<'_> {
         let offset = layout.extent(extent).offset;
         let floats = &self.floats[self.floats.partition_point(|(bytes, _)| bytes.end <= offset)..];
-        Screen { plan: self, level: Level::default(), offset, floats, has_old, passed: NonFinite::Absent }
+        Screen {
+            plan: self,
+            level: Level::default(),
+            offset,
+            floats,
+            has_old,
+            passed: NonFinite::Absent,
+            first_passed: None,
+        }
+    }
+
+    /// Screens a whole extent, and names the first tensor in which an infinity has passed.
+    pub fn screen_whole(
+        &self,
+        layout: &Layout,
+        extent: u32,
+        old: Option<&[u8]>,
+        new: &[u8],
+    ) -> Result<Option<String>> {
+        let mut screen = self.screen(layout, extent, true);
+        screen.check(0, old, new)?;
+        Ok(screen.first_passed.map(|offset| self.tensor_at(offset).0))
+    }
+
+    fn tensor_at(&self, offset: u64) -> (String, DType) {
+        let (shard, dtype) = self.source_of(&overlapping(&self.stretches, offset..offset + 1)[0]);
+        (self.forms.name(shard).to_string(), dtype)
     }
 }
 
@@ -150,11 +178,11 @@ impl Screen<'_> {
             }
             (_, old) => {
                 self.passed = self.passed.max(old.map_or(NonFinite::Unjudged, |_| NonFinite::Old));
+                self.first_passed.get_or_insert(offset);
                 return Ok(());
             }
         };
-        let (shard, dtype) = self.plan.source_of(&overlapping(&self.plan.stretches, offset..offset + 1)[0]);
-        let name = self.plan.forms.name(shard);
+        let (name, dtype) = self.plan.tensor_at(offset);
         let message = format!(
             "tensor {name:?} {fault} in {dtype}, so this step isn't published and readers keep the last version; go \
              back to sound weights, or give the Publisher `allow_nonfinite=True` if the model is meant to have such values"

@@ -53,7 +53,7 @@ pub enum CatalogRequest {
         #[serde(default)]
         beginning: Beginning,
     },
-    /// Reports stored extents. The closing one is answered with `Committed`, `Redo` or `ReplicasDiffer`.
+    /// Reports stored extents. The closing one is answered with `Committed`, `Redo`, `ReplicasDiffer` or `JudgeAgain`.
     Receipt(Receipt),
     /// Waits until a version is saved, and is then answered with `Done`.
     AwaitSaved(SaveQuery),
@@ -85,6 +85,9 @@ pub enum CatalogRequest {
         /// The holds of an earlier node for which it speaks: it is their only reader, or has seen their readers finish or die.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         inherited: Vec<HoldId>,
+        /// Tells a node's processes apart, which are one holder. It is 0 from any other, and from nodes of release 0.7.
+        #[serde(default, skip_serializing_if = "is_default")]
+        process: u64,
     },
     /// Says that the stores have no room for this group's publish, so that what may yield does. Answered with `RoomMayCome`.
     MakeRoom {
@@ -253,6 +256,8 @@ pub enum CatalogResponse {
     Waiting(u64),
     /// The rank must close again, with its `replica_sums`.
     ReplicasDiffer,
+    /// The rank must close again, since its [`Closing::judged_by`] may not be the newest version any more.
+    JudgeAgain,
     /// Another rank is at the step `ahead`. The asker's step may have been committed before it reopened.
     Behind {
         ahead: i64,
@@ -419,6 +424,9 @@ pub struct Closing {
     /// How long the rank took until it first closed, for the timeline.
     #[serde(default)]
     pub times: crate::RankTimes,
+    /// The publish whose version has excused the rank's infinities. Nothing commits while another is newest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub judged_by: Option<PublishId>,
 }
 
 /// An extent that a rank has found no room for.

@@ -18,8 +18,8 @@ from .values import is_direct
 
 def check_first_step(
     scan: Scan, entries: Mapping[str, Entry], dtypes: Mapping[str, torch.dtype | None]
-) -> None:
-    """Refuse an infinity in a tensor that is trained, and a NaN on a device.
+) -> bool:
+    """Refuse an infinity in a trained tensor and a NaN on a device, and tell whether any tensor is trained.
 
     No older version may show that a weight has overflowed, but no mask is trained. And a device sends only
     what differs from the newest version, so it would pass on that version's own NaNs.
@@ -48,6 +48,7 @@ def check_first_step(
                         "weights, or give allow_nonfinite=True",
                         code="diverged",
                     )
+    return bool(trained)
 
 
 def _largest(tensor: torch.Tensor, dtype: torch.dtype | None) -> torch.Tensor:

@@ -68,6 +68,10 @@ impl Inlet for Faulty<Arc<dyn Inlet>> {
         self.1(&mut copy)?;
         self.0.fill(index, Pages::new(copy))
     }
+
+    fn screen(&self, index: u32, old: Option<&[u8]>, new: &[u8]) -> Result<Option<String>> {
+        self.0.screen(index, old, new)
+    }
 }
 
 pub fn flip_a_bit(extent: &mut [u8]) -> Result<()> {

@@ -21,7 +21,7 @@ use tokio::time::Instant;
 use crate::{Info, writer::rank::Rank};
 
 /// Asks stores for bytes, the host's own first.
-pub(super) struct Fetcher {
+pub(in crate::writer) struct Fetcher {
     rank: Arc<Rank>,
     model: String,
     record: Record,

@@ -1,16 +1,16 @@
 //! Filling a new rank's snapshot from the model's newest version, so that its first publish sends deltas too.
 //!
-//! A fill for deltas is never needed, and never trusted: a delta is offered only if the bytes that it was made from have its
+//! A fill is never needed, and never trusted: a delta is offered only if the bytes that it was made from have its
 //! parent's digest. An extent that isn't filled goes whole. See `journal/filling-the-snapshot.md`.
 
 mod fetch;
 mod origin;
 mod sluice;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
-use reshard_base::{Error, ErrorKind, Result};
+use reshard_base::{Error, Result};
 use reshard_memory::Memory;
 use reshard_plan::{Checksums, Sum};
 use reshard_wire::Selector;
@@ -19,12 +19,14 @@ use tokio::{
     task::JoinSet,
 };
 
-pub(super) use self::sluice::Sluice;
-use self::{fetch::Fetcher, origin::Origin};
+pub(super) use self::{
+    fetch::Fetcher,
+    origin::{Origin, Purpose},
+    sluice::Sluice,
+};
 use super::{
     commit::Launch,
     memory::{Inlet, pages::Pages},
-    newest::NEWEST,
     rank::Rank,
 };
 
@@ -32,16 +34,6 @@ use super::{
 const AT_ONCE_ONE_IN: usize = 8;
 const MIN_AT_ONCE: usize = 2;
 const MAX_AT_ONCE: usize = 8;
-/// How long a fill that judges waits before it asks again.
-const JUDGE_AGAIN_AFTER: Duration = Duration::from_millis(500);
-
-/// What the old bytes are wanted for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Purpose {
-    Deltas,
-    /// To tell whether an infinity is new. No weight is finite then in a tensor that the version lacks.
-    Judging,
-}
 
 /// An extent that the fill is done with.
 pub(super) struct Filled {
@@ -76,31 +68,20 @@ pub(super) struct Fill {
 }
 
 impl Fill {
-    /// Fills some of the rank's extents. It is `None` if there is nothing to fill them from.
-    pub fn start(
-        rank: &Arc<Rank>,
-        launch: &Launch,
-        extents: Vec<u32>,
-        purpose: Purpose,
-        inlet: Arc<dyn Inlet>,
-    ) -> Option<Self> {
+    /// Fills the rank's extents. It is `None` if there is nothing to fill them from.
+    pub fn start(rank: &Arc<Rank>, launch: &Launch, inlet: Arc<dyn Inlet>) -> Option<Self> {
+        let extents = Vec::from_iter(rank.layout.extents_of(rank.rank));
         let parent = rank.outlook.lock().parent(*extents.first()?).map(|parent| parent.base.publish);
         let has_version = parent.is_some_and(|publish| !publish.is_origin());
-        // All ranks must make their origin of one version, but an infinity is judged by whichever is newest now.
-        let version = match purpose {
-            Purpose::Deltas if has_version => None,
-            Purpose::Deltas => Some(Selector::Number(rank.in_other_layout?)),
-            Purpose::Judging => Some(NEWEST),
-        };
+        // All ranks must make their origin of one version.
+        let version = if has_version { None } else { Some(Selector::Number(rank.in_other_layout?)) };
         let sample = (extents.len() / AT_ONCE_ONE_IN).clamp(MIN_AT_ONCE, MAX_AT_ONCE);
         let (sender, filled) = mpsc::unbounded_channel();
         let gate = Arc::new(Mutex::new(Some((inlet, sender))));
         let filler = Arc::new(Filler {
             rank: rank.clone(),
-            launch: launch.clone(),
             fetcher: Fetcher::new(rank.clone(), &launch.model),
             origin: version.map(|version| Origin::new(rank.clone(), launch.clone(), version)),
-            purpose,
             gate: gate.clone(),
             waiting: Mutex::new(spread(&extents, sample).into_iter()),
         });
@@ -140,10 +121,8 @@ impl Fill {
 /// What a fill's workers share.
 struct Filler {
     rank: Arc<Rank>,
-    launch: Launch,
     fetcher: Fetcher,
     origin: Option<Origin>,
-    purpose: Purpose,
     gate: Arc<Gate>,
     waiting: Mutex<std::vec::IntoIter<u32>>,
 }
@@ -152,11 +131,7 @@ impl Filler {
     async fn work(self: Arc<Self>) {
         let mut spare = None;
         while let Some(index) = self.take_next() {
-            let filled = match self.fill(&self.fetcher, self.origin.as_ref(), index, spare.take()).await {
-                Err(_) if self.purpose == Purpose::Judging => self.insist(index).await,
-                filled => filled,
-            };
-            match filled {
+            match self.fill(index, spare.take()).await {
                 Ok(pages) => spare = Pages::into_memory(pages),
                 Err(error) => {
                     tracing::debug!(%error, "extent {index} of the snapshot isn't filled");
@@ -170,43 +145,21 @@ impl Filler {
         self.waiting.lock().next()
     }
 
-    /// Tries until the newest version gives the extent, or is lost. A publish can't do without it, and ends the wait.
-    async fn insist(&self, index: u32) -> Result<Arc<Pages>> {
-        loop {
-            tokio::time::sleep(JUDGE_AGAIN_AFTER).await;
-            let fetcher = Fetcher::new(self.rank.clone(), &self.launch.model);
-            let newest = Origin::new(self.rank.clone(), self.launch.clone(), NEWEST);
-            match self.fill(&fetcher, Some(&newest), index, None).await {
-                Err(error) if error.kind != ErrorKind::NotFound => {}
-                filled => return filled,
-            }
-        }
-    }
-
     /// Gives pages that the next extent can be fetched into.
-    async fn fill(
-        &self,
-        fetcher: &Fetcher,
-        origin: Option<&Origin>,
-        index: u32,
-        spare: Option<Memory>,
-    ) -> Result<Arc<Pages>> {
+    async fn fill(&self, index: u32, spare: Option<Memory>) -> Result<Arc<Pages>> {
         let len = self.rank.layout.extent(index).len as usize;
         let memory = spare.filter(|spare| spare.len() == len).map_or_else(|| Memory::private(len), Ok)?;
-        let Some(origin) = origin else {
+        let Some(origin) = &self.origin else {
             let (memory, sums) = self.read(index, memory).await?;
             return self.put_in(Pages::new(memory), Filled::new(index, Some(sums))).await;
         };
-        let (mut memory, has_all) = origin.read(fetcher, index, memory, self.purpose).await?;
+        let (mut memory, has_all) = origin.read(&self.fetcher, index, memory, Purpose::Deltas).await?;
         let gate = self.gate.clone();
         let sum = move || {
             gate.lock().iter().for_each(|(inlet, _)| inlet.tamper(&mut memory));
             (Checksums::of(&memory), memory)
         };
         let (sums, memory) = self.rank.session.environment.blocking(sum).await;
-        if self.purpose == Purpose::Judging {
-            return self.put_in(Pages::new(memory), Filled::new(index, Some(sums))).await;
-        }
         let (pages, (mut wanted, storing)) = (Pages::new(memory), oneshot::channel());
         let store = origin.store(index, pages.clone(), sums.clone()).await?;
         // The task outlasts a fill that is stopped, for as long as a delta waits for it. So it begins before a publish

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use reshard_base::{Error, Result, timing::PEER_PATIENCE};
+use reshard_base::{Error, ErrorKind, Result, timing::PEER_PATIENCE};
 use reshard_memory::Memory;
 use reshard_plan::{Checksums, Translation};
 use reshard_wire::{
@@ -13,7 +13,7 @@ use reshard_wire::{
 };
 use tokio::sync::OnceCell;
 
-use super::{Purpose, fetch::Fetcher};
+use super::fetch::Fetcher;
 use crate::{
     Info,
     writer::{
@@ -30,8 +30,16 @@ const PARCELS_AT_ONCE: usize = 4;
 /// These bytes are a NaN in every dtype that has infinities.
 const NOT_FINITE: u8 = 0xff;
 
-/// A rank's part of its group's origin.
-pub(super) struct Origin {
+/// What a version's bytes are wanted for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::writer) enum Purpose {
+    Deltas,
+    /// To tell whether an infinity is new. No weight is finite then in a tensor that the version lacks.
+    Judging,
+}
+
+/// A version, cut as the rank's extents. For deltas, that is the rank's part of its group's origin.
+pub(in crate::writer) struct Origin {
     rank: Arc<Rank>,
     launch: Launch,
     /// The version that it is made of.
@@ -98,13 +106,13 @@ impl Origin {
         environment.blocking(fill).await
     }
 
-    /// Fails with `NotFound` if the extent that no store gave is lost for good, and otherwise with `error`.
+    /// Fails with `Lost` if the extent that no store gave is lost for good, and otherwise with `error`.
     async fn explain(&self, extent: ExtentId, error: Error) -> Result<()> {
         let is_lost =
             self.rank.session.call(&CatalogRequest::IsLost(extent)).await? == CatalogResponse::Lost(true);
         // A version that has just been deleted counts as lost too, and another has taken its place.
-        let is_newest = is_lost && self.info().await?.version.publish == extent.publish;
-        Err(if is_newest { Error::not_found("the newest version is lost") } else { error })
+        let is_listed = is_lost && self.info().await?.version.publish == extent.publish;
+        Err(if is_listed { Error::new(ErrorKind::Lost, "the newest version is lost") } else { error })
     }
 
     /// Gives the work that puts an extent on two stores, and makes it the parent of the first publish's.
@@ -115,7 +123,7 @@ impl Origin {
         sums: Checksums,
     ) -> Result<impl Future<Output = Result<()>> + use<>> {
         let (rank, version) = (self.rank.clone(), self.source().await?.0.version.publish);
-        let (whole, footprint) = (Box::new(pages), Footprint::default());
+        let (whole, footprint) = (Arc::new(pages), Footprint::default());
         let packed = Packed { index, whole, sums, difference: Difference::Whole, footprint };
         let extent = Extent::new(rank.clone(), PublishId::origin(rank.group, version), packed);
         Ok(async move {

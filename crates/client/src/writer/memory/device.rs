@@ -161,6 +161,10 @@ impl<D: Comparer> Inlet for Extents<D> {
         *sums = Some(Checksums::of(bytes.memory()));
         Ok(bytes)
     }
+
+    fn screen(&self, index: u32, old: Option<&[u8]>, new: &[u8]) -> Result<Option<String>> {
+        self.plan.screen_whole(&self.layout, index, old, new)
+    }
 }
 
 impl<D: Comparer> WholeBytes for (Arc<Extents<D>>, u32) {

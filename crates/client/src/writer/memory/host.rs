@@ -29,20 +29,26 @@ const FIRST_TURN: Duration = Duration::from_millis(20);
 
 /// The memory of a writer whose arrays the host can address.
 pub struct HostMemory {
-    layout: Arc<Layout>,
-    plan: SnapshotPlan,
     threads: usize,
     /// The share of a core that each thread has on an idle host.
     core_share: f64,
     extents: Arc<Extents>,
 }
 
-/// The snapshot of each extent, by its index.
-struct Extents(BTreeMap<u32, Mutex<Arc<Pages>>>);
+struct Extents {
+    layout: Arc<Layout>,
+    plan: SnapshotPlan,
+    /// The snapshot of each, by its index.
+    all: BTreeMap<u32, Mutex<Arc<Pages>>>,
+}
 
 impl Inlet for Extents {
     fn fill(&self, index: u32, bytes: Arc<Pages>) -> Result<Arc<Pages>> {
-        Ok(std::mem::replace(&mut self.0[&index].lock(), bytes))
+        Ok(std::mem::replace(&mut self.all[&index].lock(), bytes))
+    }
+
+    fn screen(&self, index: u32, old: Option<&[u8]>, new: &[u8]) -> Result<Option<String>> {
+        self.plan.screen_whole(&self.layout, index, old, new)
     }
 }
 
@@ -61,8 +67,8 @@ impl HostMemory {
             environment.blocking(move || share.into_iter().for_each(|(_, pages)| pages.memory().populate()))
         };
         join_all(extents.chunks(extents.len().div_ceil(threads).max(1)).map(populate)).await;
-        let extents = Extents(extents.into_iter().map(|(index, pages)| (index, pages.into())).collect());
-        Ok(Self { layout, plan, threads, core_share, extents: extents.into() })
+        let all = extents.into_iter().map(|(index, pages)| (index, pages.into())).collect();
+        Ok(Self { threads, core_share, extents: Extents { layout, plan, all }.into() })
     }
 }
 
@@ -80,7 +86,7 @@ impl WriterMemory for HostMemory {
     type Arrays<'a> = Sources<'a>;
 
     fn check(&self, arrays: &Sources<'_>) -> Result<()> {
-        self.plan.check(arrays)
+        self.extents.plan.check(arrays)
     }
 
     /// It has several threads if its host has cores to spare.
@@ -91,9 +97,9 @@ impl WriterMemory for HostMemory {
         update: Update,
         ready: &(dyn Fn(Compared) + Sync),
     ) -> Result<()> {
-        let (layout, plan) = (&*self.layout, &self.plan);
+        let (layout, plan) = (&*self.extents.layout, &self.extents.plan);
         let compare = |&index: &u32| {
-            let pages = &mut *self.extents.0[&index].lock();
+            let pages = &mut *self.extents.all[&index].lock();
             let updated = plan.update(layout, index, arrays, Pages::make_mut(pages)?, update)?;
             ready(Compared { index, updated, whole: Box::new(pages.clone()) });
             Ok(())
@@ -110,8 +116,8 @@ impl WriterMemory for HostMemory {
     }
 
     fn replica_sums(&self, arrays: &Sources<'_>) -> Result<ReplicaSums> {
-        let extents = Vec::from_iter(self.extents.0.values().map(Mutex::lock));
-        self.plan.replica_sums(arrays, &Vec::from_iter(extents.iter().map(|pages| &**pages.memory())))
+        let extents = Vec::from_iter(self.extents.all.values().map(Mutex::lock));
+        self.extents.plan.replica_sums(arrays, &Vec::from_iter(extents.iter().map(|pages| &**pages.memory())))
     }
 
     fn inlet(&self) -> Arc<dyn Inlet> {

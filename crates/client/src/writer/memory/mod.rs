@@ -60,13 +60,16 @@ pub trait WriterMemory: Send {
     fn inlet(&self) -> Arc<dyn Inlet>;
 }
 
-/// Takes stored bytes into a snapshot.
+/// Takes stored bytes into a snapshot, or compares them with its own.
 pub trait Inlet: Send + Sync {
     /// Makes one extent of the snapshot equal to `bytes`, and gives back pages that it has no use for: those, or the
     /// ones that they replace. After an error the extent goes whole.
     ///
     /// It is called on a thread that may block, perhaps while [`WriterMemory::compare`] works on other extents.
     fn fill(&self, index: u32, bytes: Arc<Pages>) -> Result<Arc<Pages>>;
+
+    /// [`SnapshotPlan::screen_whole`](reshard_plan::SnapshotPlan::screen_whole). It is called on a thread that may block.
+    fn screen(&self, index: u32, old: Option<&[u8]>, new: &[u8]) -> Result<Option<String>>;
 
     /// Lets the simulation damage an extent of an origin before it has any checksum. Only a reader can tell that.
     #[doc(hidden)]

@@ -153,6 +153,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
             lifeline: None,
             tenures: vec![(hold, tenure)],
             inherited: vec![hold],
+            process: 0,
         },
         Keep { hold, model: OWN.into(), version: 1, by_node: false, tenure, credential: None },
         Keep { hold: HoldId(1), model: model(), version: 1, by_node: false, tenure, credential: None },
@@ -620,6 +621,7 @@ async fn one_teams_credentials_get_nothing_of_anothers_with_any_request_at_any_d
     let renewal = CatalogRequest::Renew {
         tenures: vec![],
         inherited: vec![],
+        process: 0,
         holder: HolderId(0),
         name: "reader".into(),
         holds: vec![known.hold],
