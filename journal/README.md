@@ -41,6 +41,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [launches](launches.md) | Rank 0 draws a launch's id, and steps never fall within a launch. | |
 | [replaced-launches](replaced-launches.md) | A launch that a later one has replaced never opens again. | Superseded by [claim-then-load](claim-then-load.md). |
 | [claim-then-load](claim-then-load.md) | A trainer claims its model before it loads, and every writer group carries the claim. | |
+| [late-requests](late-requests.md) | A change counts only if its sender has heard from the catalog since the last one of that model. | |
 | [closing](closing.md) | A store answers for every commit, unless its job has recovered from the failure. | |
 | [reopening-in-step](reopening-in-step.md) | Reopened ranks were put in step by counting publishes, and launches were told apart by their environment. | Superseded by [launches](launches.md). The code is gone. |
 | [replica-checksums](replica-checksums.md) | Every publish compares the replicas of a box. | |
@@ -65,6 +66,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [catching-up](catching-up.md) | A store merges deltas for a far site, and subtracts two states that no deltas join. | |
 | [takeover](takeover.md) | A host leaves a source only if that is far behind its peers. | |
 | [one-transfer-layer](one-transfer-layer.md) | One type carries each call, one search asks several sources, and one rule says who is late. The writer's round has no I/O. | |
+| [room-for-parcels](room-for-parcels.md) | A copied parcel has room in bytes until it has left, and half of the room is for first parcels. | |
 | [one-connection-for-each-pair](one-connection-for-each-pair.md) | Calls are streams of one connection, with windows, ranks and a frame that cancels. | |
 | [many-extents](many-extents.md) | A request names what its orders share once, and short patches share a message. The scheduler still works extent by extent. | |
 | [each-change-once](each-change-once.md) | Views that overlap on a host are divided into strands, which their readers put together. | |
@@ -117,9 +119,12 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [chain-length](chain-length.md) | A chain is compacted after 8 to 32 deltas. | |
 | [room](room.md) | A store that is short of room compacts early. | |
 | [upkeep-by-chain](upkeep-by-chain.md) | A store collects and takes stock only in the chains that have changed. | |
+| [equal-bases](equal-bases.md) | The holders of a chain come to have the same base in the same form. | |
 | [sticky-holders](sticky-holders.md) | An extent stays with the stores that have its chain. | A holder that fails gets a [stand-in](stand-ins.md). |
 | [stand-ins](stand-ins.md) | Another store takes the delta of a holder that is away or late. | |
 | [racks](racks.md) | Copies go to different racks. Saving waits for that and for a third copy, and the commit doesn't. | |
+| [one-place-for-a-host](one-place-for-a-host.md) | The leader registers every store with its host's rack. | |
+| [committing-in-two-racks](committing-in-two-racks.md) | A commit that waits for a second rack was tried, and not kept. | |
 | [claims-on-pins](claims-on-pins.md) | A pin that must wait is logged at once, keeps its version, and ends earlier claims only when it is fulfilled. | |
 | [returning-stores](returning-stores.md) | A store that was replaced regains its chains for the deltas that it lacks, and one that is drained gets stand-ins. | |
 | [partners](partners.md) | A store shares extents with about eight others. | |
@@ -133,6 +138,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [freeing-on-proof](freeing-on-proof.md) | A store keeps the files below a gap in a chain. | |
 | [background-share](background-share.md) | Repair and the scrub get a share of a busy store's time. | For repair, [giving-way](giving-way.md) |
 | [archive](archive.md) | Stores upload the difference from the last archived version, under names that are hashes. | Its order of versions, by [archive-descent](archive-descent.md) |
+| [repair-reads-every-series](repair-reads-every-series.md) | After a force or a restore, repair looks in the bucket before a version is called unreadable. | |
 | [archive-descent](archive-descent.md) | The newest archived version follows from what each restore saw, and not from clocks. | Its pins, by [archived-pins](archived-pins.md) |
 | [archived-pins](archived-pins.md) | Each series records its pins in objects of their own, and a change replaces those that its job had read. | |
 | [a-force-stops-the-archives](a-force-stops-the-archives.md) | After a force, an archive goes on only at an operator's word, in a new series and from a new version. | |
@@ -216,6 +222,8 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [equal-settings](equal-settings.md) | A version's settings and code equal the engine's, or its operator allows them by name and value. | |
 | [vllm-staging](vllm-staging.md) | A thread keeps host buffers at the newest version while vLLM serves. | [vllm-core](vllm-core.md) adds the engine's core, and [live-weights](live-weights.md) keeps those buffers only for the first version. |
 | [live-weights](live-weights.md) | A recorded and checked load lets a reader patch an engine where it computes. | |
+| [caches-of-weights](caches-of-weights.md) | Each load drops the tensors that a model has made while it served. A map that has failed isn't learned again. | |
+| [outside-caches](outside-caches.md) | Connectors are allowed by a list, and a remote prefill carries its version. | |
 | [cold-start](cold-start.md) | One command starts a replica from the store, which learns its map before its first version. | |
 | [shuffled-shards](shuffled-shards.md) | A shard may split its box's axes, so shuffled experts need no second copy and no new kernel. | |
 | [draft-models](draft-models.md) | A draft's MTP layers are one more step of the target's load, under the same map. | |

@@ -33,14 +33,13 @@ These lie outside the [fault model](../../docs/guarantees.md#the-fault-model).
 - [`status --check` passes on damage that nobody has read](check-passes-on-unread-damage.md)
 - [A majority of copied voters passed for a cluster that has moved](copied-majority-passes-for-a-move.md)
 - [A copy passes for the original where no birth was noted](copy-without-births-passes-for-the-original.md)
-- [A dict target runs no load hooks (open)](dict-target-runs-no-load-hooks.md)
+- [A dict target runs no load hooks](dict-target-runs-no-load-hooks.md)
 - [The export of an adapter that was folded into its base loaded as another model](folded-adapters-export-is-another-model.md)
 - [A force lacks the commits, pins and holds that its survivor never got](force-lacks-what-its-survivor-missed.md)
 - [An import committed shards of two steps](import-mixes-two-checkpoints-during-save-pretrained.md)
 - [A Slurm job that loses its first host at its start keeps the others](job-that-loses-its-first-host-at-its-start-stays.md)
 - [`version` named a version for shared arrays that held a mix](killed-reader-leaves-shared-arrays-mixed.md)
 - [A spill file that failed in mid-write left mixed arrays](large-spill-fails-with-no-store.md)
-- [An adapter that is loaded stays when vLLM's base is updated](loaded-adapter-outlasts-its-base.md)
 - [Voters that were called lost still answer behind a cut](lost-voters-answer-behind-a-cut.md)
 - [Memory that is mapped twice passed behind a custom planner, and on a device](mapped-twice-behind-a-planner.md)
 - [A node can forge weights](node-can-forge-weights.md)
@@ -71,10 +70,12 @@ Each file says how it ended.
 - [An adapter of another base was still fetched](adapter-of-another-base-is-still-fetched.md)
 - [vLLM took an adapter whose base had another default](adapter-of-code-with-another-default-passes.md)
 - [An adapter was published over another that was merged](adapter-published-over-another-merged-one.md)
+- [An adapter that returned after a folder's answered from that one's KV cache](adapter-that-returns-after-a-folders-answers-from-its-kv.md)
 - [vLLM answered from an old adapter's KV cache when a new cluster gave the same number](adapter-with-the-same-number-answers-from-old-kv.md)
 - [An adapter's export named a base that is another model](adapters-export-names-a-base-that-is-another-model.md)
 - [The advice to unpin could delete a saved version](advice-to-unpin-deletes-a-saved-version.md)
 - [Every voter gave way, and none led](all-voters-give-way.md)
+- [An allowance covered an adapter on any base](allowance-covers-an-adapter-on-any-base.md)
 - [vLLM loaded a removed version that `init_info` had named](announced-version-loads-after-its-removal.md)
 - [Another team's lease delays `Full`](another-teams-lease-delays-full.md)
 - [A gateway's page passes for an empty archive](any-200-page-is-an-empty-archive.md)
@@ -84,6 +85,7 @@ Each file says how it ended.
 - [Setting the archive after a force ended repair from it](archive-set-after-a-force-ends-repair-from-it.md)
 - [A new series moved a recorded pin back](archive-set-again-moves-a-recorded-pin-back.md)
 - [An archive that was set again got a pin before its version](archive-set-again-records-a-pin-before-its-version.md)
+- [The archive stopped behind the leader's broken link](archive-stops-behind-the-leaders-broken-link.md)
 - [The archive stopped on a server without conditional writes](archive-stops-on-a-server-without-conditional-writes.md)
 - [`assume=` blocked a reader's start for ten minutes](assume-of-an-unreadable-version-blocks-the-readers-start.md)
 - [A sync during an asynchronous save lost both](async-save-breaks-send-weights.md)
@@ -102,6 +104,7 @@ Each file says how it ended.
 - [A busy host starves the compare](busy-host-starves-the-compare.md)
 - [Leases ran out in the leader's own queue](busy-leader-deletes-held-version.md)
 - [A busy link was taken for a wrong MTU](busy-link-deposes-leaders.md)
+- [With cached plans, a save's result named a later save's version](cached-plan-gives-a-save-a-later-saves-version.md)
 - [One new key stopped all saves under plan caching](cached-plans-stop-saves.md)
 - [Calls to a host that was cut off failed one at a time](calls-to-a-cut-off-host-fail-one-at-a-time.md)
 - [A cancelled job waits out its grace for a stray helper](cancel-waits-for-a-stray-helper.md)
@@ -122,9 +125,13 @@ Each file says how it ended.
 - [Repair wrote to the disk that failed every read](check-passes-on-unreadable-disk.md)
 - [A dead process's inventory counted for the next](check-passes-while-killed-store-starts.md)
 - [A voter that ran no Raft was called up](check-passes-without-a-voter.md)
+- [A checkpoint was saved without its planner's own data](checkpoint-drops-a-planners-own-data.md)
 - [A checkpoint's id on an older version isn't resumed](checkpoint-id-on-an-older-version-is-not-resumed.md)
+- [A checkpoint loaded scrambled into packed weights of tensor parallelism](checkpoint-loads-scrambled-into-packed-tensor-parallel-weights.md)
+- [A planner that reuses a buffer had every tensor saved with the last one's values](checkpoint-mixes-items-of-a-planner-that-reuses-a-buffer.md)
 - [A gpt-oss was published without its experts](checkpoint-names-lose-tensors.md)
 - [A checkpoint's number as text restarted training](checkpoint-number-as-text-restarts-training.md)
+- [A trainer that loaded in another process saved over its successor](claim-after-a-load-in-another-process-saves-over-the-successor.md)
 - [A claim returned before the last trainer's pin had moved](claim-returns-before-the-last-pin-moves.md)
 - [A clean stop dropped versions in memory after one passing error](clean-stop-gives-up-at-one-error.md)
 - [A store's clean stop was cut short](clean-stop-is-cut-short.md)
@@ -142,6 +149,7 @@ Each file says how it ended.
 - [A full or hung `/tmp` stopped every read through a node](commits-full-tmp-stops-the-nodes-reads.md)
 - [One sick disk stopped a revert, and delayed every sparse commit](commits-slow-disk-blocks-reverts.md)
 - [Two machines of one image ended each other's holds](commits-vms-share-a-holder.md)
+- [Compacted copies didn't mend each other](compacted-copies-do-not-mend-each-other.md)
 - [Compaction overdrew the disk budget](compaction-overdraws-the-disk-budget.md)
 - [An engine refuses a version whose own class computes a default](computed-default-of-own-code-is-refused.md)
 - [`connect` timed out beside a voter that had come up](connect-waits-on-a-vanished-voter.md)
@@ -163,6 +171,7 @@ Each file says how it ended.
 - [A delta inherited silent damage beyond its base's parity](damage-beyond-parity-is-inherited.md)
 - [One damaged copy of a pinned version stopped the next job](damaged-copy-of-a-pin-stops-the-next-job.md)
 - [A bit flipped on an `http://` connection was imported](damaged-download-is-imported.md)
+- [Damaged files were freed for replacements that were never read back](damaged-files-are-freed-for-an-unread-replacement.md)
 - [A damaged log on a full disk loses its label](damaged-log-on-a-full-disk-loses-its-label.md)
 - [Each new reader was given the same damaged spill file](damaged-spill-fails-every-new-reader.md)
 - [Mending a spill file needed room for two](damaged-spill-file-needs-room-for-two.md)
@@ -172,12 +181,17 @@ Each file says how it ended.
 - [A dead disk counted as a holder](dead-disk-passes-check-and-confirms-revert.md)
 - [A dead holder's hold outlives an election](dead-holders-hold-outlives-an-election.md)
 - [A dead holder's hold stayed once its node had gone and the leader had changed](dead-holders-hold-stays-after-its-node-has-gone.md)
+- [A dead node's late renewal ended its successor's hold](dead-nodes-renewal-ends-its-successors-hold.md)
 - [A dead rank's opening ended a launch that was still gathering](dead-opening-ends-a-gathering-launch.md)
+- [A dead process's removal deleted its successor's saved versions](dead-process-removes-its-successors-versions.md)
 - [A half version stayed for an hour if its leader died with it](dead-publish-outlives-its-leader.md)
 - [Readers that ended with their node held up waits for an hour](dead-readers-hold-waits.md)
 - [A module's load code stopped running once a slice of it had died](dead-slice-silences-load-code.md)
+- [A dead store's heartbeat undid its removal](dead-stores-heartbeat-undoes-remove-node.md)
 - [A dead trainer's claim locked its successor out](dead-trainers-claim-locks-its-successor-out.md)
 - [A dead trainer's late opening fenced an import](dead-trainers-opening-fences-an-import.md)
+- [A dead trainer's opening took a claimed model](dead-trainers-opening-takes-a-claimed-model.md)
+- [A dead trainer's publish replaced a rollback](dead-trainers-publish-replaces-a-rollback.md)
 - [The death of a tunnel deleted a live reader's version](dead-tunnel-deletes-held-version.md)
 - [A deep sleep loses the scales of vLLM's KV cache](deep-sleep-loses-the-caches-scales.md)
 - [torch's stager saved wrong values](default-stager-saves-wrong-values.md)
@@ -259,6 +273,7 @@ Each file says how it ended.
 - [`--no-weights` left an older version's chat template](export-without-weights-keeps-another-versions-files.md)
 - [TRL and verl rounded tensors that vLLM keeps in f32](f32-tables-are-rounded.md)
 - [A failed load left a server with two versions of an adapter](failed-adapter-load-changes-one-engine.md)
+- [A failed backup left archives of two ages](failed-backup-leaves-archives-of-two-ages.md)
 - [A failed `iter_weights` left an engine partly loaded](failed-iter-weights.md)
 - [A pin's failed move deletes the sound version](failed-pin-move-deletes-the-sound-version.md)
 - [A push that found its version removed stopped repair from the archive](failed-push-stops-repair-from-the-archive.md)
@@ -276,6 +291,7 @@ Each file says how it ended.
 - [With `--running finish`, a data-parallel replica was unready in each sync](finish-makes-a-data-parallel-replica-unready.md)
 - [`upgrade --finish` misses a client that is cut off](finish-misses-a-cut-off-client.md)
 - [`finish` has no timeout with shared experts, and one engine may load alone](finish-with-shared-experts.md)
+- [The first example of the commands failed when pasted](first-example-of-the-commands-fails-as-typed.md)
 - [A quick shutdown of the first host hangs a Slurm job](first-hosts-shutdown-hangs-the-job.md)
 - [The first job after the upgrade lacked older pins](first-job-after-the-upgrade-drops-older-pins.md)
 - [A first save was not fenced around an upgrade](first-save-is-unfenced-around-an-upgrade.md)
@@ -311,6 +327,8 @@ Each file says how it ended.
 - [A force made every later job fail with a conflict of pins](force-makes-inherited-pins-conflict.md)
 - [A force on a host whose clock was behind was told to give up its log](force-on-a-slow-clock-gets-bad-advice.md)
 - [`force-majority` printed too low a floor](force-prints-too-low-a-floor.md)
+- [`status` said to discard a parked commit whose stores were only down](force-recipe-discards-an-acknowledged-commit-before-its-stores-start.md)
+- [The recipe for a lost majority removed versions whose stores were still starting](force-recipe-removes-versions-of-stores-that-are-starting.md)
 - [A force makes a refused or overtaken publish the newest version](force-revives-an-overtaken-commit.md)
 - [Pins that were set after a force didn't reach the next job](force-rewinds-the-archives-record-of-pins.md)
 - [A force kept a folder of release 0.4 from labelling itself](force-skips-an-old-folders-labels.md)
@@ -409,6 +427,7 @@ Each file says how it ended.
 - [One task of an inference array ended its siblings](inference-array-task-ends-its-siblings.md)
 - [A warning by SIGTERM ended an inference job's stagers](inference-jobs-stagers-end-at-a-warning.md)
 - [A model made in inference mode couldn't run its load hooks](inference-mode-state-dict-cannot-be-fetched.md)
+- [An infinity in flight outlived a revert](infinity-in-flight-outlives-a-revert.md)
 - [An infinity is judged by an outdated version, or by none after one try](infinity-judged-by-an-outdated-version.md)
 - [A restored voter passed for the original where files have no time of birth](inode-reuse-hides-a-restore.md)
 - [Repair took the trainer's room during an outage](insisting-repair-stalls-the-trainer.md)
@@ -433,6 +452,7 @@ Each file says how it ended.
 - [`wait_applied` counted a JAX worker once for each of its processes](jax-worker-counts-once-for-each-process.md)
 - [A job that was cancelled while it resumed left its folders](job-cancelled-while-it-resumes-leaves-its-folders.md)
 - [A job deleted its unarchived versions after a pause at its end](job-deletes-due-versions-after-a-pause-at-its-end.md)
+- [A job's end deleted the pinned versions of models that it didn't name](job-deletes-pinned-versions-of-unnamed-models.md)
 - [`job finish` drops a promised move](job-finish-drops-a-promised-move.md)
 - [`job finish` gives up after `rm` of the latest version](job-finish-drops-versions-after-rm-of-the-latest.md)
 - [`job finish` gave up while its nodes restarted](job-finish-gives-up-while-its-nodes-restart.md)
@@ -474,7 +494,9 @@ Each file says how it ended.
 - [A late PUT spoiled a finished export of an adapter](late-put-destroys-a-finished-adapter-export.md)
 - [Ranks resumed from different checkpoints](late-rank-loads-another-checkpoint.md)
 - [A rank that was late once stayed a call behind, and split a replica](late-rank-stays-a-call-behind.md)
+- [A late claim let a trainer save over its successor](late-ranks-claim-lets-a-fresh-start-save-over-the-successor.md)
 - [A save in process mode could get the result of another writer's](later-writer-shares-the-saving-process.md)
+- [A leader that could not dial a store stopped all commits](leader-that-cannot-dial-a-store-stops-commits.md)
 - [A leader with a blocked log couldn't step down](leader-with-blocked-log-never-steps-down.md)
 - [A leader that couldn't receive large packets ended live holds](leader-with-wrong-mtu-deletes-held-version.md)
 - [A leader that couldn't send large packets kept its seat](leader-with-wrong-mtu-stops-cluster.md)
@@ -497,7 +519,10 @@ Each file says how it ended.
 - [The Kubernetes example killed a store with many files at every start](liveness-probe-kills-a-starting-store.md)
 - [`load` stayed with a version that couldn't be read](load-stays-with-an-unreadable-version.md)
 - [`load` vouched for what another process had written](load-vouches-for-anothers-writes.md)
+- [A loaded adapter outlasted its base](loaded-adapter-outlasts-its-base.md)
+- [A reader that had loaded made its neighbour's fetch fail](loaded-reader-makes-its-neighbours-fetch-full.md)
 - [A loader paired the old config with the new weights](loader-pairs-old-config-with-new-weights.md)
+- [Readers exhausted the stores' memory](loaders-exhaust-the-stores-memory.md)
 - [Two nodes could share a folder whose locks stay on one machine](local-locks-let-two-nodes-share-a-folder.md)
 - [Any local user could drive a replica](local-user-drives-a-vllm-replica.md)
 - [Any local user could read the catalog's newest entries](local-user-reads-the-catalogs-log.md)
@@ -516,6 +541,7 @@ Each file says how it ended.
 - [Very many holds stopped a slow leader for good](many-holds-stop-the-catalog.md)
 - [Many pins silenced the catalog at each sync](many-pins-stall-catalog.md)
 - [A map shuffles Blackwell's experts on the host](map-shuffles-blackwells-experts-on-the-host.md)
+- [A model with a mask couldn't publish after a lost version](masked-model-cannot-publish-after-a-lost-version.md)
 - [A group never opened if its master had two addresses](master-with-two-addresses-never-opens.md)
 - [Healthy ranks timed out after torchrun restarted them](meeting-count-survives-restart.md)
 - [A hook for one layer passed the check of Megatron's recording](megatron-hook-for-one-layer-passes-the-check.md)
@@ -556,6 +582,7 @@ Each file says how it ended.
 - [A new disk that showed one of its folders was refused](new-disk-is-refused.md)
 - [New files waited for a whole pass of the scrub](new-files-wait-for-the-whole-scrub-pass.md)
 - [A new layout passes a new infinity, or refuses a mask](new-layout-misjudges-infinities.md)
+- [A new leader told writers that sound stores were dead](new-leader-calls-sound-stores-dead.md)
 - [A new Publisher forgot that an adapter's base had changed](new-publisher-forgets-that-the-base-changed.md)
 - [A new HTTP process of SGLang waited for a warm-up that couldn't end](new-sglang-process-waits-for-a-warm-up-that-cannot-end.md)
 - [A job resumed while the one before it was still archiving](next-job-starts-within-its-predecessors-grace.md)
@@ -569,6 +596,8 @@ Each file says how it ended.
 - [Stores took commits on their old folders below absent disks](old-copy-below-the-disk.md)
 - [Voters ran on their old folders below planned disks, and stores then deleted committed files](old-folders-below-planned-disks.md)
 - [Voters run on their old folders below disks that `/etc/fstab` doesn't list](old-folders-below-unplanned-disks.md)
+- [An old pin with a padded step read another version](old-pin-with-a-padded-step-reads-another-version.md)
+- [A plain copy of release 0.6 and a coded one didn't mend each other](old-plain-copy-and-a-coded-one-do-not-mend-each-other.md)
 - [An old wheel in `dist` breaks the install](old-wheel-breaks-the-install.md)
 - [An older save took a newer one's id](older-save-takes-last.md)
 - [Two bits in one chunk lost four versions](one-bit-in-each-copy-of-a-chunk.md)
@@ -602,6 +631,7 @@ Each file says how it ended.
 - [Overlapping saves in children locked their trainer out](overlapping-child-saves-lock-their-trainer-out.md)
 - [A large table in a config held up a publish for a minute](own-defaults-is-quadratic.md)
 - [A proxy of the engine's own user passed its guard](own-users-proxy-passes-the-guard.md)
+- [The guarantees overstated the run that parity mends](parity-misses-a-run-of-a-32nd-of-the-file.md)
 - [A poll's parked work kept the room from the same reader's fetch](parked-poll-keeps-the-room.md)
 - [A kept `state_dict()` isn't refused once its module's parameters are swapped](parting-misses-swapped-parameters.md)
 - [Correct programs that keep a `state_dict()` were refused](parting-refuses-correct-dicts.md)
@@ -632,7 +662,10 @@ Each file says how it ended.
 - [Pins that changed while a model had another archive were dropped](pins-changed-beside-another-bucket-are-dropped.md)
 - [Jobs that agreed on their pins were a conflict](pins-of-jobs-that-agree-are-a-conflict.md)
 - [A pipelined adapter's export loaded only its first stage](pipelined-adapters-export-loads-only-its-first-stage.md)
+- [A plain cluster acted on a flipped bit](plain-cluster-acts-on-a-flipped-bit.md)
+- [Two pods on one machine could get both copies](pods-on-one-machine-get-both-copies.md)
 - [Polls block once a pin has moved and moved back](poll-blocks-after-pin-returns.md)
+- [A poll gave a removed version after its hold was released](poll-gives-a-removed-version-after-its-hold-was-released.md)
 - [A poll raised about a version that was gone](poll-raises-for-a-version-that-was-replaced.md)
 - [A poll returned a version that had been removed](poll-returns-a-removed-version.md)
 - [A poll of a commit let the next writer fence it in silence](polled-commit-is-fenced-and-close-says-nothing.md)
@@ -656,6 +689,7 @@ Each file says how it ended.
 - [Writes passed the disk's reserve together](publish-fills-disk-and-stops-voter.md)
 - [`publish` panicked if another thread wrote to an array](publish-panics-on-racing-write.md)
 - [A publish made shared tensors look private, so a queue moved them](publish-unshares-shared-tensor.md)
+- [An open publisher committed an infinity again after a revert](publisher-commits-an-infinity-again-after-a-revert.md)
 - [A publisher kept stale samples of its adapted weights](publisher-keeps-stale-samples-of-adapted-weights.md)
 - [Versions had the config from before training](publisher-keeps-the-config-from-before-training.md)
 - [Making a `Publisher` of a FourierFT adapter took a second for each layer](publisher-of-a-fourierft-adapter-makes-it-again.md)
@@ -676,6 +710,7 @@ Each file says how it ended.
 - [A Ray driver died of SIGPIPE at the end of its block](ray-driver-dies-of-sigpipe.md)
 - [A job with no archive fails at its end if no voter answers](ray-job-without-an-archive-fails-at-its-end.md)
 - [Ray's memory monitor deleted the stores](ray-memory-monitor-deletes-the-stores.md)
+- [A read changed weights without telling autograd](read-does-not-tell-autograd.md)
 - [A fetch into a tensor over a read-only mapping crashed](read-only-tensor-crashes-fetch.md)
 - [A reader of a removed version was listed as current](reader-of-a-removed-version-is-current.md)
 - [A worker waits for ever for a version whose stores are gone](reader-stuck-on-a-lost-version.md)
@@ -722,7 +757,10 @@ Each file says how it ended.
 - [A replica went on serving a removed version](replica-serves-a-removed-version.md)
 - [Ranks that shared their weights added each step twice](replica-shares-memory.md)
 - [Replicas in containers were listed as one](replicas-merge-by-default-name.md)
+- [Replicas of one version stopped at different tokens](replicas-of-one-version-stop-at-different-tokens.md)
+- [Replicas that shared a KV cache answered from each other's version](replicas-that-share-a-kv-cache-answer-from-each-others-version.md)
 - [The export of a LoRA with replicated layers didn't load](replicated-layers-pass-for-a-changed-base.md)
+- [A request went on from its replaced adapter's KV cache](request-keeps-its-replaced-adapters-kv-cache.md)
 - [A requeued job failed once the series of its id was deleted](requeued-job-fails-once-its-ids-series-is-deleted.md)
 - [A requeued job went back to its id after a rollback](requeued-job-goes-back-to-its-id-after-a-restore.md)
 - [A requeued job goes back to its id](requeued-job-goes-back-to-its-id.md)
@@ -751,11 +789,13 @@ Each file says how it ended.
 - [A push succeeded for a version that no job would resume](restored-backups-versions-stay-removed.md)
 - [Restored voters were refused only at first](restored-catalog-is-accepted.md)
 - [A backup that was tried on spare hosts merged with the real cluster](restored-copy-joins-the-original.md)
+- [A rollback by `archive restore` on a new cluster was undone](restored-rollback-does-not-supersede-the-archive.md)
 - [A once-sole voter's backup acknowledged commits and dropped them](restored-voter-acknowledges-and-drops.md)
 - [One voter ran twice, and one number was acknowledged with two contents](restored-voter-and-its-old-host-both-vote.md)
 - [Each job of a chain went back to the first one's id](resubmitted-job-goes-back-to-its-id.md)
 - [A resume after `--newest-only` published an older version](resume-after-newest-only-publishes-an-older-version.md)
 - [A resumed job finds no checkpoint](resumed-job-finds-no-checkpoint-and-starts-again.md)
+- [A resumed run that doesn't claim is refused only at its first save](resumed-run-without-a-claim-loses-its-steps.md)
 - [One `remove_model` took effect twice](retried-change-is-applied-twice.md)
 - [A retried vLLM update left half a fused layer unwritten](retried-vllm-update-is-wrong.md)
 - [A rank that retried a step was given a revert's number](retrying-rank-gets-a-reverts-number.md)
@@ -792,6 +832,7 @@ Each file says how it ended.
 - [A start from an older id had stale pins](rollback-by-id-loses-that-versions-pin.md)
 - [The next job undid a rollback](rollback-by-restore-in-a-job-is-undone.md)
 - [A rollback crosses the link once for each layout](rollback-crosses-the-link-once-for-each-layout.md)
+- [A rollback kept a later version's values in a frozen part](rollback-keeps-a-later-versions-frozen-part.md)
 - [A rollback lost a later job's pin that had moved on](rollback-loses-a-later-jobs-pin-that-moved-on.md)
 - [A return to a checkpoint that one rank didn't show made it skip a whole epoch](rollback-then-failure-mixes-epochs.md)
 - [An infinity that was rolled back counts as old](rolled-back-infinity-counts-as-old.md)
@@ -807,7 +848,9 @@ Each file says how it ended.
 - [A saved step that was retried after an epoch's turn raised `Conflict`](saved-step-conflicts-after-an-epoch.md)
 - [A version that has just been saved is not found](saved-version-is-not-found.md)
 - [A saved version keeps one copy beside versions that wait for a bucket](saved-version-keeps-one-copy-beside-due-versions.md)
+- [Saving several models exhausted the stores' memory](saving-of-several-models-exhausts-the-stores-memory.md)
 - [Kubernetes's scheduler left a test's pod unplaced](scheduler-strands-a-tests-pod.md)
+- [The scrub waited for a pass that never came](scrub-waits-for-a-pass-that-never-comes.md)
 - [A second follower took a restarted engine](second-follower-takes-a-restarted-engine.md)
 - [The second feature level lengthened every heartbeat](second-level-lengthens-every-heartbeat.md)
 - [Two copies of a retired folder both passed for the original](second-moved-copy-reuses-a-number.md)
@@ -819,6 +862,7 @@ Each file says how it ended.
 - [Servers that share experts answered from two versions](servers-that-share-experts-mix-two-versions.md)
 - [An engine ignores a setting that a version's own code reads indirectly](settings-of-own-code.md)
 - [SGLang's API keys left the route for loads open](sglang-api-keys-leave-the-load-route-open.md)
+- [SGLang's decoder gave its own label to another version's prefill](sglang-decodes-another-versions-prefill.md)
 - [SGLang drops the scales of Llama's FP8 blocks](sglang-drops-llamas-block-scales.md)
 - [SGLang's embeddings named an older version](sglang-embedding-names-another-version.md)
 - [SGLang fails to load some families' quantised exports](sglang-fails-on-some-families-quantised-exports.md)
@@ -854,6 +898,8 @@ Each file says how it ended.
 - [A silent bucket stalls repair](silent-bucket-stalls-repair.md)
 - [Silent exports let a team fill the stores](silent-exports-let-a-team-fill-the-stores.md)
 - [A silent lease does not yield to saving](silent-lease-does-not-yield-to-saving.md)
+- [A silent lease never yielded to weights that shrink](silent-lease-never-yields-to-a-coded-publish.md)
+- [An export or a load lost its version after an hour of silence](silent-load-loses-its-version-after-an-hour.md)
 - [The slower of two adapters' exports won](slow-adapter-export-overwrites-a-later-one.md)
 - [Short polls never got a version while a hold took over half a second](slow-catalog-starves-short-polls.md)
 - [Slow couriers send a whole fleet to the leader](slow-couriers-send-a-fleet-to-the-leader.md)
@@ -899,6 +945,7 @@ Each file says how it ended.
 - [A new leader started from an old list of readers](stale-census.md)
 - [A write trusted a check that another write had overtaken](stale-check-is-written.md)
 - [A voter's stand-in stayed a learner for ever](stand-in-stays-a-learner.md)
+- [A stand-in's deltas could take a chain past its limit](stand-ins-deltas-pass-the-limit-on-a-chain.md)
 - [The listener cancelled a job before its nodes had started](standby-cancels-before-its-nodes-start.md)
 - [No host stood by for minutes after a lost rack](standby-is-away-for-minutes-after-a-lost-rack.md)
 - [A server that started from the store asked for sentencepiece](start-from-the-store-lacks-a-tokenizer.md)
@@ -919,13 +966,17 @@ Each file says how it ended.
 - [`store.close()` returned while an earlier writer's version was unsaved](store-close-passes-over-an-earlier-writers-version.md)
 - [A store in a crash loop stopped all saving](store-in-a-crash-loop-stops-saving.md)
 - [A store that had failed one read-back got no more copies](store-that-was-cut-off-is-never-asked-again.md)
+- [A store without its host's rack stopped all saving](store-without-its-hosts-rack-stops-saving.md)
 - [Stores on empty mount points took commits](stores-on-empty-mount-points.md)
 - [A stranded stager made running clients forget the voters](stranded-stager-strands-running-clients.md)
 - [A stream waits behind a later one, whatever its rank](stream-waits-behind-a-later-one.md)
 - [A strict fetch refused checkpoints that transformers loads](strict-fetch-refuses-ignored-keys.md)
+- [A subscriber missed the order of adapters, and whether they were on](subscriber-misses-the-order-and-switch-of-adapters.md)
 - [A subscriber stopped watching shared memory after a stage](subscriber-stops-watching-shared-memory.md)
+- [A subscriber took an adapter on a base with other settings](subscriber-takes-an-adapter-on-a-base-with-another-config.md)
 - [An absent btrfs disk counted as mounted if its subvolume had the system disk's id](subvolid-of-another-disk-passes-for-mounted.md)
 - [A mounted subvolume counted as absent](subvolume-counts-as-unmounted.md)
+- [A poll on a host that had been suspended applied a removed version](suspended-hosts-poll-applies-a-removed-version.md)
 - [A switch of PEFT's adapter went unnoticed](switched-adapter-is-not-published.md)
 - [A sync outlasted its `timeout` when vLLM hung or a rank was late](sync-ignores-its-timeout.md)
 - [vLLM's trainer engine failed on `timeout=math.inf`](sync-refuses-endless-timeout.md)
@@ -938,6 +989,7 @@ Each file says how it ended.
 - [The test of holders' deaths fails when its shell ends](test-of-holders-fails-when-its-shell-ends.md)
 - [A voter built on pages that a failed sync had left in the cache](thin-disk-reopen-destroys-the-log.md)
 - [A node doesn't start while its voter's thin disk is full](thin-full-restart-keeps-the-store-down.md)
+- [Dropping a third copy left the other two in one rack](thinning-gives-up-a-rack.md)
 - [The thread of votes outlasted a rank's exit on a busy machine](thread-of-votes-outlasts-the-exit.md)
 - [Every update of a tied Gemma 2 or BLOOM raised](tied-model-breaks-vllm-update.md)
 - [A tied vLLM server dropped a trained head](tied-vllm-drops-the-trained-head.md)
@@ -1000,6 +1052,7 @@ Each file says how it ended.
 - [The systemd unit kept a node from writing to other disks](unit-blocks-other-disks.md)
 - [Under the systemd unit, a disk over a stopped store went unnoticed](unit-hides-a-covering-disk.md)
 - [An infinity passes if the newest version can't be read](unjudged-infinity-passes.md)
+- [Unknown room counted as enough, and three timers guessed when room would come](unknown-room-counts-as-enough.md)
 - [A running reader wasn't listed while its node was paused or had no catalog](unlisted-behind-its-node.md)
 - [A node that couldn't list its readers' claims gave up their holds](unlisted-claims-end-holds.md)
 - [A version was called lost while its stores couldn't list their files](unlisted-files-called-lost.md)
@@ -1028,14 +1081,19 @@ Each file says how it ended.
 - [A version is archived on a missing object](version-is-archived-on-a-missing-object.md)
 - [A version is called lost while a store that has it is away](version-is-called-lost-while-its-other-rack-is-away.md)
 - [A version is lost in the moment that its disks work again](version-is-lost-once-its-disks-are-well-again.md)
+- [A version was saved in one rack beside a store that named none](version-is-saved-in-one-rack-beside-a-store-without-it.md)
 - [A version is saved within one rack](version-is-saved-within-one-rack.md)
+- [`version` is stale after another reader of the process has filled its array](version-is-stale-after-another-reader-in-the-process.md)
+- [`version` was stale for tensors that were shared after a fetch](version-is-stale-for-tensors-shared-after-a-fetch.md)
 - [A version was lost while its stand-in was only away](version-lost-while-its-stand-in-is-away.md)
 - [A job resumed a version that was removed before `upgrade --finish`](version-removed-before-finish-is-resumed.md)
 - [A version that waits for a rack is never called lost](version-that-awaits-a-rack-is-never-lost.md)
+- [A version without a config is judged by its tensors](version-without-a-config-is-judged-by-its-tensors.md)
 - [Before `upgrade --finish`, a publish that could never fit deleted unarchived versions](versions-yield-in-vain-before-the-upgrades-finish.md)
 - [An import that could never fit deleted unarchived versions](versions-yield-to-a-hopeless-import.md)
 - [Unarchived versions yield to a publish that fits only one rack](versions-yield-to-a-publish-that-fits-only-one-rack.md)
 - [vLLM answered from a connector's old KV cache](vllm-answers-from-a-connectors-old-kv.md)
+- [vLLM answered from an encoder connector's old images](vllm-answers-from-an-encoder-connectors-old-images.md)
 - [vLLM answered from caches of the old weights](vllm-caches-outlive-an-update.md)
 - [vLLM couldn't start with an adapter of the base that it was about to get](vllm-cannot-start-with-an-adapter-of-its-updated-base.md)
 - [vLLM can't update a reward model with a bias](vllm-cannot-update-a-reward-model-with-a-bias.md)
@@ -1074,6 +1132,7 @@ Each file says how it ended.
 - [vLLM refused every version of a BERT](vllm-refuses-bert-for-position-ids.md)
 - [The connector reloaded a module of vLLM that forbids it](vllm-reloads-a-module-that-forbids-it.md)
 - [vLLM took a version with another head, if its tied checkpoint stored the head too](vllm-retied-head-is-dropped.md)
+- [vLLM scored with another `problem_type`](vllm-scores-with-another-problem-type.md)
 - [A send returned though replicas lacked its version](vllm-send-misses-replicas.md)
 - [vLLM served an adapter whose base had another config](vllm-serves-an-adapter-of-another-config.md)
 - [vLLM serves the first weights if the trainer's source is the `state_dict()` of an offloaded model](vllm-state-dict-source-follows-too-late.md)
