@@ -53,3 +53,6 @@ version. `test_a_rank_that_cannot_learn_a_votes_outcome_raises_and_has_no_versio
 ## Since then
 
 What is left is not fixed. It is a limit of the [fault model](../../docs/guarantees.md#the-fault-model). [A review](../reviewing-the-fault-model.md) names the passing test that has replaced the expected failure.
+
+We looked again for a rule that needs no third party. A rank in doubt could apply, but some ballot that it hasn't seen may be a refusal. A second vote shows it all ballots, but only moves the doubt to whether another rank got through the first.
+So only the store's decision and the referee help, and only against deaths, after which the group can't vote again anyway. They weren't built a second time.

@@ -111,7 +111,7 @@ def go_on_to_a_save(store, model: str) -> None:
     replica = Replica(store, model)
     be_late(replica, is_odd_one())
     catch_up(replica, is_odd_one())
-    writer = CheckpointWriter(store, f"{model}-other", timeout=PATIENT_S)
+    writer = CheckpointWriter(store, f"{model}-other", after=2, timeout=PATIENT_S)
     dcp.save({f"rank{dist.get_rank()}": torch.ones(2)}, checkpoint_id="step-1", storage_writer=writer)
 
 

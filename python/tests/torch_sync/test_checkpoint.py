@@ -95,7 +95,9 @@ def load_during_a_commit(store, model: str) -> tuple[int, float]:
             if early is None:
                 store.claim(model)
                 dcp.save(
-                    {"w": torch.full((3,), 2.0)}, storage_writer=CheckpointWriter(store, model), no_dist=True
+                    {"w": torch.full((3,), 2.0)},
+                    storage_writer=CheckpointWriter(store, model, after=1),
+                    no_dist=True,
                 )
             return early or super().read_metadata()
 

@@ -94,7 +94,7 @@ def load_while_a_key_appears(store, model: str) -> None:
             if early is None:
                 store.claim(model)
                 state = {"w": torch.ones(2), "new": torch.ones(2)}
-                dcp.save(state, storage_writer=CheckpointWriter(store, model), no_dist=True)
+                dcp.save(state, storage_writer=CheckpointWriter(store, model, after=1), no_dist=True)
             return early or super().read_metadata()
 
     errors = failures_of(Overtaken(store, model), planner=dcp.DefaultLoadPlanner(allow_partial_load=True))

@@ -208,7 +208,7 @@ def wake_after_a_later_trainer(url: str, model: str) -> None:
         dcp.async_save(state, async_checkpointer_type=AsyncCheckpointerType.PROCESS, **options).result()
 
     stores = [reshard.connect(url) for _ in range(2)]
-    woken, live = (CheckpointWriter(it, model) for it in stores)
+    woken, live = CheckpointWriter(stores[0], model), CheckpointWriter(stores[1], model, after=1)
     in_a_process(at(1), storage_writer=woken)
     stores[1].claim(model)
     for save in (dcp.save, in_a_process, dcp.save):

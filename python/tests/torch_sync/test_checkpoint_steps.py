@@ -229,7 +229,7 @@ def stop_after_the_ranks_have_met(store, model: str, operation: str) -> None:
 
     def ends(timeout: float | None) -> dict:
         if saves:
-            return {"storage_writer": CheckpointWriter(store, model, timeout=timeout)}
+            return {"storage_writer": CheckpointWriter(store, model, after=1, timeout=timeout)}
         return {"storage_reader": CheckpointReader(store, model, timeout=timeout)}
 
     def stopping(planner):
