@@ -53,7 +53,7 @@ class Claims:
         looks = self._loaded_under.get(model, {}).values()
         is_late = any(it != own for it in looks)
         has_loaded = own in (*looks, self._lent_under.get(model))
-        known = found if has_loaded or after == found else 0
+        known = found if has_loaded or (after or 0) >= found else 0
         carried, shared = self._shared.get(model, (None, own))
         token, is_made = (shared, True) if carried == own else (own, model in self._made)
         return Claim(token, is_made, is_late, found, known)
@@ -70,7 +70,9 @@ class Claims:
             self._shared[model] = carried, Token(token)
 
     def note_lent_reader(self, model: str) -> None:
-        self._lent_under[model] = self.own(model)
+        """One that left before any claim may have loaded then, and a later one may be for an evaluator."""
+        if self._lent_under.get(model) != self._unmade:
+            self._lent_under[model] = self.own(model)
 
     def note_load(self, model: str, checkpoint: int | str | None, under: Token) -> None:
         self._loaded_under[model] = {checkpoint: under}

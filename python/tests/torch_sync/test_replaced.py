@@ -213,3 +213,23 @@ def test_a_run_without_claims_goes_on_from_its_newest_checkpoint(store, other, m
     assert saves(other, model, 1)
     assert resume(CheckpointReader(store, model, "last")) == 1
     assert saves(store, model, 2), "its steps are lost"
+
+
+def test_each_save_may_come_after_the_trainers_own_last_one(store, other, model):
+    assert saves(other, model, 10)
+    store.claim(model)
+    for newest in (1, 2, 3):
+        assert save(CheckpointWriter(store, model, after=newest), 10 + newest) is None
+
+
+def test_a_second_pickle_of_a_reader_does_not_vouch_for_a_load_before_the_claim(store, other, model):
+    assert saves(other, model, 10)
+    reader = CheckpointReader(store, model, "last")
+    assert resume(pickle.loads(pickle.dumps(reader))) == 10
+    assert saves(other, model, 20)
+    store.claim(model)
+    pickle.dumps(reader)
+    with pytest.raises(reshard.InvalidArgument, match="no rank that saves has loaded it"):
+        saves(store, model, 11)
+    assert resume(reader) == 20
+    assert saves(store, model, 21)
