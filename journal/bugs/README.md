@@ -843,6 +843,7 @@ Each file says how it ended.
 - [A round trip lost all but the first shard's metadata](round-trip-loses-shard-metadata.md)
 - [vLLM's Rust front end had no guard](rust-front-end-has-no-guard.md)
 - [A store whose runtime had ended gave holds that held nothing](rust-hold-on-another-runtime-holds-nothing.md)
+- [`after=` refused a trainer's own last save, and a pickle vouched for an early load](save-after-the-trainers-own-save-is-refused.md)
 - [A save in a child process counted as another trainer's](save-in-a-child-process-counts-as-another-trainer.md)
 - [A force pinned a version that still waited for a rack](save-in-doubt-pins-within-one-rack.md)
 - [A saved step that was retried after an epoch's turn raised `Conflict`](saved-step-conflicts-after-an-epoch.md)
