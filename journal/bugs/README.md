@@ -296,6 +296,7 @@ Each file says how it ended.
 - [The first job after the upgrade lacked older pins](first-job-after-the-upgrade-drops-older-pins.md)
 - [A first save was not fenced around an upgrade](first-save-is-unfenced-around-an-upgrade.md)
 - [A woken trainer's first save took its model over](first-save-of-a-woken-trainer.md)
+- [A first version passed an overflow in a merged, yielded or sharded weight](first-version-passes-a-merged-or-yielded-overflow.md)
 - [A first version passed a weight that had overflowed](first-version-passes-an-overflow.md)
 - [A fleet's versions kept the tokenizer of the first sync](fleets-version-has-an-old-tokenizer.md)
 - [A bit that flips in a device's lists sends reads and writes astray](flip-in-a-devices-lists.md)

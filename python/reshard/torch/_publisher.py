@@ -284,7 +284,8 @@ class Publisher(ClosingAfterCommits):
                 self._quantiser.quantise(scan, call)
             self._binding.download(scan)
             if self._unchecked is not None:
-                if check_first_step(scan, self._unchecked, self._dtypes):
+                copied = self._copies.trained if self._copies else ()
+                if check_first_step(scan, self._binding, self._unchecked, self._dtypes, copied):
                     self._writer._native.note_trained_are_finite()
                 self._unchecked = None
             return self._binding

@@ -4,10 +4,12 @@ import math
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import peft
 import pytest
 import torch
 import torch.distributed as dist
 from conftest import extent_sizes
+from torch.distributed.fsdp import fully_shard
 
 import reshard
 from reshard._torch.device import workspace
@@ -212,6 +214,41 @@ def test_a_trained_weight_may_not_be_infinite_in_a_first_version(store, model, v
     Publisher(store, f"{model}-sound", layer, store_as=store_as).publish().wait()
     layer.weight.data[1, 2] = value
     assert_refused(Publisher(store, model, layer, store_as=store_as), "weight", "infinite")
+
+
+def test_a_yielded_parameter_may_not_be_infinite_in_a_first_version(store, model):
+    layer = torch.nn.Linear(4, 4)
+    layer.register_buffer("mask", torch.full((4,), -math.inf))
+
+    def source():
+        yield from layer.state_dict(keep_vars=True).items()
+
+    Publisher(store, f"{model}-sound", source).publish().wait()
+    layer.weight.data[1, 2] = math.inf
+    assert_refused(Publisher(store, model, source), "weight", "infinite")
+
+
+def test_a_merged_weight_may_not_overflow_in_a_first_version(store, model):
+    config = peft.LoraConfig(target_modules=["0"], init_lora_weights=False)
+    lora = peft.get_peft_model(torch.nn.Sequential(torch.nn.Linear(4, 4)), config)
+    options = {"merge_lora": True, "store_as": torch.float16}
+    Publisher(store, f"{model}-sound", lora, **options).publish().wait()
+    for it in lora.parameters():
+        if it.requires_grad:
+            it.data.fill_(1000)
+    assert_refused(Publisher(store, model, lora, **options), ".*weight", "infinite")
+
+
+def _sharded_parameters_are_refused(store, model):
+    layer = torch.nn.Linear(4, 4 * WORLD)
+    layer.weight.data[:, 0] = math.inf
+    parameters = dict(fully_shard(layer).named_parameters())
+    with pytest.raises(reshard.Error, match=r"weight.* infinite"):
+        Publisher(store, model, parameters).publish().wait()
+
+
+def test_a_sharded_parameter_may_not_be_infinite_in_a_first_version(ranks, model):
+    ranks.run(_sharded_parameters_are_refused, model)
 
 
 def test_a_mask_passes_after_a_revert(store, model, place):

@@ -57,7 +57,7 @@ class Survey(NamedTuple):
     @classmethod
     def of(cls, items: Iterable[Any]) -> Survey:
         forms: dict[Form, bool] = {}
-        _visit(items, lambda form, tensor: forms.update({form: not tensor.is_cpu}))
+        _visit(items, lambda form, tensor, _: forms.update({form: not tensor.is_cpu}))
         return cls(forms)
 
     def wholes(self) -> str:
@@ -93,6 +93,8 @@ class Copies:
         self._buffers = dict(zip(remote, Mirrors(list(remote.values())).buffers, strict=True))
         self._buffers.update({form: room_like(it) for form, it in shapes.items() if form not in remote})
         self.state: dict[str, list[Part]] = {}
+        #: The names that have required a gradient, which their copies don't.
+        self.trained: set[str] = set()
         for form in shapes:
             buffer, cut = self._buffers[form], form.cut
             parts = [
@@ -105,7 +107,9 @@ class Copies:
     def fill(self, items: Iterable[Any]) -> list[str]:
         """Copy the tensors, and return the names of those that differ from the survey's or didn't come."""
 
-        def copy(form: Form, tensor: torch.Tensor) -> None:
+        def copy(form: Form, tensor: torch.Tensor, is_trained: bool) -> None:
+            if is_trained:
+                self.trained.add(form.name)
             if (buffer := self._buffers.get(form)) is not None:
                 make_ready([tensor])
                 buffer.copy_(values_of(form.name, tensor))
@@ -113,20 +117,21 @@ class Copies:
         return [form.name for form in _visit(items, copy) ^ self._forms]
 
 
-def _visit(items: Iterable[Any], visit: Callable[[Form, torch.Tensor], None]) -> set[Form]:
-    """Show `visit` each local tensor of the items, and return their forms."""
+def _visit(items: Iterable[Any], visit: Callable[[Form, torch.Tensor, bool], None]) -> set[Form]:
+    """Show `visit` each local tensor of the items and whether it is trained, and return their forms."""
     seen: set[Form] = set()
     for item in items:
         if not (isinstance(item, tuple | list) and len(item) == 2):
             raise InvalidArgument(f"a source must yield (name, tensor), not {type(item).__name__}")
         scan = Scan({item[0]: item[1]})
+        trained = scan.with_gradients()
         for name, entry in scan.entries().items():
             for position, cut in entry.locals:
                 form = Form(name, cut, scan.tensors[position].dtype)
                 if form in seen and cut.boxes:
                     raise InvalidArgument(f"tensor {name!r} was yielded twice")
                 seen.add(form)
-                visit(form, scan.tensors[position])
+                visit(form, scan.tensors[position], position in trained)
         # The source may need this tensor's memory for the next.
         del item, scan
     return seen

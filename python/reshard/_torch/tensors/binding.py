@@ -172,6 +172,10 @@ class Binding:
             if position in self._computed:
                 self._computed[position].copy_(values)
 
+    def own_values(self) -> dict[int, torch.Tensor]:
+        """By position, what `download` has made of the tensors whose memory isn't what is published."""
+        return self._computed | {position: buffer for _, position, buffer in self._indirect}
+
     def reserve(self, scan: Scan) -> None:
         """Make the device ready to be written. Memory that `upload` needs is kept until `let_go`."""
         if self.workspace is not None:

@@ -213,6 +213,11 @@ class Scan:
         """What `keyed_by` calls the tensor that this one is, or is made from."""
         return self.fingerprint[position][0]
 
+    def with_gradients(self) -> set[int]:
+        """The positions of the tensors that require a gradient. A DTensor's shard doesn't say so itself."""
+        shards = {id(it._local_tensor) for it in self.given if isinstance(it, DTensor) and it.requires_grad}
+        return {at for at, it in enumerate(self.tensors) if it.requires_grad or id(it) in shards}
+
     def compute(self) -> Iterable[tuple[int, torch.Tensor]]:
         """The values for the positions in `computed`."""
         return ()
