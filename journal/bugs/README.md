@@ -193,6 +193,7 @@ Each file says how it ended.
 - [A dead trainer's opening took a claimed model](dead-trainers-opening-takes-a-claimed-model.md)
 - [A dead trainer's publish replaced a rollback](dead-trainers-publish-replaces-a-rollback.md)
 - [The death of a tunnel deleted a live reader's version](dead-tunnel-deletes-held-version.md)
+- [A wrapper that was gone refused a dict of parameters](dead-wrapper-refuses-a-dict.md)
 - [A deep sleep loses the scales of vLLM's KV cache](deep-sleep-loses-the-caches-scales.md)
 - [torch's stager saved wrong values](default-stager-saves-wrong-values.md)
 - [The status said that every version could be read when one couldn't](degraded-while-unreadable.md)
@@ -496,6 +497,7 @@ Each file says how it ended.
 - [Ranks resumed from different checkpoints](late-rank-loads-another-checkpoint.md)
 - [A rank that was late once stayed a call behind, and split a replica](late-rank-stays-a-call-behind.md)
 - [A late claim let a trainer save over its successor](late-ranks-claim-lets-a-fresh-start-save-over-the-successor.md)
+- [A reader that joined late keeps a rolled-back frozen part](late-reader-keeps-a-rolled-back-frozen-part.md)
 - [A save in process mode could get the result of another writer's](later-writer-shares-the-saving-process.md)
 - [A leader that could not dial a store stopped all commits](leader-that-cannot-dial-a-store-stops-commits.md)
 - [A leader with a blocked log couldn't step down](leader-with-blocked-log-never-steps-down.md)
@@ -974,6 +976,7 @@ Each file says how it ended.
 - [A stream waits behind a later one, whatever its rank](stream-waits-behind-a-later-one.md)
 - [A strict fetch refused checkpoints that transformers loads](strict-fetch-refuses-ignored-keys.md)
 - [A subscriber missed the order of adapters, and whether they were on](subscriber-misses-the-order-and-switch-of-adapters.md)
+- [A subscriber refused a trained reward model's adapter](subscriber-refuses-a-trained-reward-models-adapter.md)
 - [A subscriber stopped watching shared memory after a stage](subscriber-stops-watching-shared-memory.md)
 - [A subscriber took an adapter on a base with other settings](subscriber-takes-an-adapter-on-a-base-with-another-config.md)
 - [An absent btrfs disk counted as mounted if its subvolume had the system disk's id](subvolid-of-another-disk-passes-for-mounted.md)

@@ -182,7 +182,8 @@ def differences_from(live: Any, contents: bytes) -> list[tuple[str, str]]:
     """The settings in which a file differs from transformers' own config, as each of the two has them."""
 
     def settings(text: bytes) -> dict[str, object]:
-        given = {name: it for name, it in _parsed(text).items() if name not in OF_LOADING}
+        # A trainer's first step sets the problem's type, by which a module picks only its loss.
+        given = {name: it for name, it in _parsed(text).items() if name not in (*OF_LOADING, "problem_type")}
         return _flat(type(live).from_dict(given).to_dict(), used=_used_by(live))
 
     theirs, ours = settings(contents), settings(live.to_json_string().encode())

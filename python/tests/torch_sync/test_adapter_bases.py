@@ -6,6 +6,7 @@ from unittest import mock
 import peft
 import pytest
 import torch
+import transformers
 from conftest import COMMAND
 from torch.distributed.fsdp import FullyShardedDataParallel
 from torch.utils._python_dispatch import TorchDispatchMode
@@ -236,3 +237,17 @@ def test_a_base_with_the_same_weights_and_other_settings_is_refused(store, model
     assert Subscriber(store, model, on_base(1e4), names="checkpoint", strict=False).fetch() == 1
     alike = on_base(1e6, use_cache=False, transformers_weights="other.safetensors")
     assert Subscriber(store, model, alike, names="checkpoint").fetch() == 1
+
+
+def test_a_reward_models_first_step_makes_no_other_base(store, model):
+    def make():
+        config = build("llama", 1, num_labels=1, pad_token_id=0).config
+        torch.manual_seed(0)
+        base = transformers.LlamaForSequenceClassification(config)
+        return peft.get_peft_model(base, peft.LoraConfig(task_type="SEQ_CLS", target_modules=["q_proj"]))
+
+    trainer, worker = make(), make()
+    trainer(torch.tensor([[3, 4]]), labels=torch.ones(1))
+    assert trainer.config.problem_type != worker.config.problem_type
+    publish(store, model, trainer, names="checkpoint")
+    assert Subscriber(store, model, worker, names="checkpoint").fetch() == 1

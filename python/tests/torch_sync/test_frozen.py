@@ -3,6 +3,7 @@
 import peft
 import pytest
 import torch
+from known import known_bug
 
 import reshard
 from reshard.torch import KeyMismatch, Publisher, Subscriber
@@ -109,3 +110,17 @@ def test_whole_versions_may_bring_a_frozen_part_and_repeat_it(store, model, is_h
     run.fetch(run.publish(tower))
     run.fetch(earlier)
     assert torch.equal(run.worker.tower.weight, tower)
+
+
+@known_bug("late-reader-keeps-a-rolled-back-frozen-part", AssertionError, "has the rolled-back tower")
+def test_a_reader_that_joined_at_the_bad_version_notices_a_rollback_that_it_skips(store, model):
+    run = Run(store, model, is_hooked=False)
+    good = run.publish()
+    run.fetch(run.publish(run.tower + 1))
+    store.revert(model, good)
+    resumed = run.publish()
+    try:
+        run.fetch(resumed)
+    except reshard.InvalidArgument:
+        return
+    assert torch.equal(run.worker.tower.weight, run.tower), "it has the rolled-back tower"

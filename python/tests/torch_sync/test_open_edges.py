@@ -1,5 +1,7 @@
 """Tensors that hide where they are from, and what else depends on them."""
 
+import gc
+
 import pytest
 import torch
 
@@ -43,6 +45,15 @@ def test_a_dict_of_parameters_is_refused_if_their_module_has_loading_code(store,
     torch.nn.init.zeros_(worker[0].weight)
     Subscriber(store, model, {name: it.detach() for name, it in parameters.items()}).fetch()
     assert torch.equal(worker[0].weight, trainer[0].weight)
+
+
+def test_a_wrapper_that_is_gone_refuses_no_dict(store, model):
+    publish(store, model, worker := torch.nn.Linear(2, 2))
+    wrapper = torch.nn.Sequential(worker)
+    wrapper.register_load_state_dict_post_hook(lambda *_, cycle=wrapper: None)
+    gc.collect()
+    del wrapper
+    assert Subscriber(store, model, dict(worker.named_parameters())).fetch() == 1
 
 
 @pytest.mark.parametrize("way", ["fetch", "load", "rebound", "copy", "read"])

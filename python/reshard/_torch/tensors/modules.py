@@ -121,12 +121,22 @@ def refuse_unheard_modules(tensors: Iterable[object]) -> None:
     """
     if not (given := {id(it) for it in tensors if isinstance(it, torch.nn.Parameter)}):
         return
+    if _unheard(given) is None:
+        return
+    # The module may be garbage that the collector hasn't come to.
+    gc.collect()
+    if parameter := _unheard(given):
+        raise InvalidArgument(
+            f"the target has {parameter}, whose loading code doesn't run for a dict; pass the module, "
+            "or give the parameters' detach() if that code isn't needed"
+        )
+
+
+def _unheard(given: set[int]) -> str | None:
     for module in (it for it in gc.get_objects() if issubclass(type(it), Module) and _has_loading_code(it)):
         if name := next((name for name, it in module.named_parameters() if id(it) in given), None):
-            raise InvalidArgument(
-                f"the target has {name!r} of a {type(module).__name__}, whose loading code doesn't run "
-                "for a dict; pass the module, or give the parameters' detach() if that code isn't needed"
-            )
+            return f"{name!r} of a {type(module).__name__}"
+    return None
 
 
 def _has_loading_code(module: Module) -> bool:
