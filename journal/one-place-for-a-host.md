@@ -21,4 +21,4 @@ A host's place comes from its stores that aren't drained. A store that names no 
 Such a host is *disputed*. It keeps the place that it had, and `status --check` fails and names its stores. That is no obstacle to a restart, which is the cure.
 The leader takes a copy there to share a rack with every other copy. Repair moves it to a rack that has none, and saving waits for that, also while that rack is away. If there is no other rack, versions are saved as in a cluster with one.
 
-The catalog doesn't know of the dispute. So one case is left: with a disputed host, the only other rack away, and 32 versions unsaved, the next commit is acknowledged by the host's earlier place. Closing it takes the feature level.
+The catalog doesn't know of the dispute. So one case is left: with a disputed host, the only other rack away, and 32 versions unsaved, the next commit is acknowledged by the host's earlier place. [Closing it](bugs/disputed-host-is-a-second-rack-behind-a-full-trail.md) takes the feature level.

@@ -214,6 +214,7 @@ Each file says how it ended.
 - [A disk that failed under a spill file left the arrays part old and part new](disk-fails-while-spill-is-applied.md)
 - [A version on disk got its second copy in memory](disk-version-repaired-into-memory.md)
 - [A store that was once displaced stayed so](displaced-for-good.md)
+- [A host that names two racks counts as a second rack behind a full trail](disputed-host-is-a-second-rack-behind-a-full-trail.md)
 - [A view that came through DLPack hid that its tensor had moved](dlpack-view-of-moved-tensor.md)
 - [Two hosts with Docker's address made two launches look like one](docker-bridge-joins-two-launches.md)
 - [A doomed version waits minutes for `Lost`](doomed-version-waits-minutes-for-lost.md)
@@ -520,6 +521,8 @@ Each file says how it ended.
 - [A live map misses a cache outside the model](live-map-misses-a-cache-outside-the-model.md)
 - [A live map misses what a loader would decide](live-map-misses-what-a-loader-decides.md)
 - [The Kubernetes example killed a store with many files at every start](liveness-probe-kills-a-starting-store.md)
+- [`load` makes the node fill a whole buffer](load-makes-the-node-fill-a-whole-buffer.md)
+- [`load` sends whole bytes uncoded](load-sends-whole-bytes-uncoded.md)
 - [`load` stayed with a version that couldn't be read](load-stays-with-an-unreadable-version.md)
 - [`load` vouched for what another process had written](load-vouches-for-anothers-writes.md)
 - [A loaded adapter outlasted its base](loaded-adapter-outlasts-its-base.md)
@@ -590,7 +593,7 @@ Each file says how it ended.
 - [A new HTTP process of SGLang waited for a warm-up that couldn't end](new-sglang-process-waits-for-a-warm-up-that-cannot-end.md)
 - [A job resumed while the one before it was still archiving](next-job-starts-within-its-predecessors-grace.md)
 - [One pause of its node hung a reader that had no network](node-pause-hangs-socket-only-fetch.md)
-- [The catalog stayed down once pods had swapped addresses](node-stays-out-after-its-old-ip-is-reused.md)
+- [A store stays down after another node has taken its old address](node-stays-out-after-its-old-ip-is-reused.md)
 - [A server that said `NotImplemented` with the status 400 took no archive](not-implemented-with-another-status.md)
 - [The numbers of repeated restores are used again](numbers-of-repeated-restores-are-used-again.md)
 - [A NumPy view hid that its tensor had moved](numpy-view-of-moved-tensor-is-used.md)
@@ -634,7 +637,7 @@ Each file says how it ended.
 - [Overlapping saves in children locked their trainer out](overlapping-child-saves-lock-their-trainer-out.md)
 - [A large table in a config held up a publish for a minute](own-defaults-is-quadratic.md)
 - [A proxy of the engine's own user passed its guard](own-users-proxy-passes-the-guard.md)
-- [The guarantees overstated the run that parity mends](parity-misses-a-run-of-a-32nd-of-the-file.md)
+- [Parity misses a run of a 32nd of the file](parity-misses-a-run-of-a-32nd-of-the-file.md)
 - [A poll's parked work kept the room from the same reader's fetch](parked-poll-keeps-the-room.md)
 - [A kept `state_dict()` isn't refused once its module's parameters are swapped](parting-misses-swapped-parameters.md)
 - [Correct programs that keep a `state_dict()` were refused](parting-refuses-correct-dicts.md)
@@ -752,6 +755,7 @@ Each file says how it ended.
 - [Repair insisted on a store that couldn't reach the source](repair-insists-on-unreachable-target.md)
 - [Repair put a coded copy beside a plain one](repair-makes-a-mixed-pair.md)
 - [Repair plans every waiting copy after each one](repair-plans-every-copy-after-each-one.md)
+- [Repair under steady syncs leaves one copy for long](repair-under-steady-syncs-leaves-one-copy-for-long.md)
 - [A repeated move never returns beside a slow disk](repeated-move-never-returns-beside-a-slow-disk.md)
 - [Ranks whose steps begin again were levelled an epoch apart](repeating-steps-mix-after-a-failure.md)
 - [A replaced launch opened again after an upgrade's finish](replaced-launch-reopens-after-finish.md)
@@ -821,6 +825,7 @@ Each file says how it ended.
 - [Two revocations at once stopped the catalog](revocations-at-once-stop-the-catalog.md)
 - [A new leader revoked the credential of most voters](revoke-after-election-locks-the-cluster.md)
 - [A revocation counted on a voter that had just been killed](revoke-counts-a-killed-voter.md)
+- [`revoke` passes over a node whose own credential is revoked](revoke-passes-over-a-node-whose-own-credential-is-revoked.md)
 - [A revoked administrator formatted a waiting node](revoked-admin-formats-a-waiting-node.md)
 - [A revoked reader saw later versions in its mapping](revoked-reader-keeps-shared-buffer.md)
 - [A revoked reader stayed listed, and kept its version](revoked-reader-stays-listed.md)
@@ -876,7 +881,7 @@ Each file says how it ended.
 - [SGLang on Blackwell took no version in FP8 blocks](sglang-on-blackwell-refuses-fp8-blocks.md)
 - [SGLang's OpenAI routes named only the first choice's version](sglang-openai-answer-names-only-its-first-choices-version.md)
 - [SGLang refuses every version in `fp8-channel`](sglang-refuses-every-fp8-channel-version.md)
-- [SGLang refuses every FP8 version on Ampere, and blames the version](sglang-refuses-every-fp8-version-on-ampere.md)
+- [SGLang refuses every FP8 version on Ampere](sglang-refuses-every-fp8-version-on-ampere.md)
 - [SGLang refuses frozen parts for good after a release](sglang-refuses-frozen-parts-for-good-after-a-release.md)
 - [A rehearsal overwrites DeepSeek's absorbed attention on Blackwell](sglang-rehearsal-overwrites-absorbed-attention-on-blackwell.md)
 - [SGLang's reload leaves a cache that is keyed on the version counter](sglang-reload-leaves-a-cache-keyed-on-the-version-counter.md)
@@ -908,11 +913,14 @@ Each file says how it ended.
 - [Short polls never got a version while a hold took over half a second](slow-catalog-starves-short-polls.md)
 - [Slow couriers send a whole fleet to the leader](slow-couriers-send-a-fleet-to-the-leader.md)
 - [A slow disk blocks a relaunched trainer](slow-disk-blocks-a-relaunched-trainer.md)
+- [One slow disk delays a large step](slow-disk-delays-a-large-step.md)
 - [A slow disk stalls commits once 16 versions are unsaved](slow-disk-stalls-sparse-commits-once-the-trail-is-full.md)
 - [`status` called a version on very slow disks unreadable](slow-disks-are-called-unreadable.md)
+- [A slow far host stalls its site's other models](slow-far-host-stalls-its-sites-other-models.md)
 - [A slow HEAD brought old pins back](slow-head-brings-old-pins-back.md)
 - [A holder with a slow disk kept repair from replacing it](slow-holder-keeps-its-chain-busy.md)
 - [Saving a small model waits for a slow disk](slow-holder-of-a-small-model-is-never-passed-by.md)
+- [A slow host makes its healthy twin's reads fail with `Full`](slow-host-makes-its-healthy-twin-full.md)
 - [The leader passed sound keepers over, and took a slow one back](slow-keepers-are-misjudged.md)
 - [The last copy on a slow disk was never read](slow-last-copy-is-never-read.md)
 - [A slow owner holds up a whole version](slow-owner-holds-up-a-whole-version.md)
@@ -969,6 +977,7 @@ Each file says how it ended.
 - [`store.close()` succeeded though pinned publishes never committed](store-close-hides-versions-that-never-committed.md)
 - [`store.close()` returned while an earlier writer's version was unsaved](store-close-passes-over-an-earlier-writers-version.md)
 - [A store in a crash loop stopped all saving](store-in-a-crash-loop-stops-saving.md)
+- [A store that slows by degrees stops the trainer](store-that-slows-by-degrees-stops-the-trainer.md)
 - [A store that had failed one read-back got no more copies](store-that-was-cut-off-is-never-asked-again.md)
 - [A store without its host's rack stopped all saving](store-without-its-hosts-rack-stops-saving.md)
 - [Stores on empty mount points took commits](stores-on-empty-mount-points.md)
@@ -986,6 +995,7 @@ Each file says how it ended.
 - [A sync outlasted its `timeout` when vLLM hung or a rank was late](sync-ignores-its-timeout.md)
 - [vLLM's trainer engine failed on `timeout=math.inf`](sync-refuses-endless-timeout.md)
 - [A sync with a `timeout` failed behind an asynchronous save](sync-times-out-behind-a-save.md)
+- [The syncs after a lost disk are slow](syncs-after-a-lost-disk-are-slow.md)
 - [T5Gemma 2's FP8 export loaded without the scales of its vision layers](t5gemma2-fp8-export-loses-its-vision-scales.md)
 - [A site's prolog made a job's listeners deaf](task-prolog-deafens-the-listeners.md)
 - [A team's admin ends the operator's archive](team-admin-ends-the-archive.md)
@@ -1010,6 +1020,7 @@ Each file says how it ended.
 - [A part that was trained passed for frozen](trained-part-passed-for-frozen.md)
 - [A trainer that was paused in its load saved over its successor](trainer-paused-in-its-load-saves-over-its-successor.md)
 - [A trainer that loaded in a child saved over its successor](trainer-that-loads-in-a-child-saves-over-its-successor.md)
+- [With two stores, a trainer's one broken link stops its commits](trainers-one-broken-link-stops-commits-on-two-stores.md)
 - [A PEFT model with `ensure_weight_tying` couldn't be a target](transposed-ties-are-refused.md)
 - [The trial of a backup hijacks the archive](trial-of-a-backup-hijacks-the-archive.md)
 - [A backup's trial lacked its last versions](trial-of-a-backup-lacks-its-last-versions.md)

@@ -1,21 +1,15 @@
-# SGLang refuses every FP8 version on Ampere, and blames the version
+# SGLang refuses every FP8 version on Ampere
 
-## Found by
+## Open
 
-A model, as a tester.
+**Found by** a tester (a model).
 
-## How it showed
+**How it showed.** With Marlin's kernel stubbed, even the version that the engine had started from was refused for a tensor's shape. It hasn't run on such a GPU.
 
-With Marlin's kernel stubbed, even the version that the engine had started from was refused for a tensor's shape.
+**Cause.** On a GPU without FP8, SGLang repacks each weight for Marlin into a parameter with no loader, and deletes its scales. Its own updates fail there too.
 
-## Cause
+**What has changed.** The refusal names Marlin and the way out, and no longer blames the version. The engine still takes none.
 
-On a GPU without FP8, SGLang repacks each weight for Marlin into a parameter with no loader, and deletes its scales. Its own updates fail there too.
+**Proposed fix.** Load into layers in the checkpoint's form, and repack them into those that the graphs read. A loader fills all layers before any is processed, so that takes twice the weights on the GPU.
 
-## Fix
-
-The refusal names Marlin and the way out, and the guide lists it. The engine still takes no version. To take one it would need all layers in the checkpoint's form beside the packed ones that its graphs read, which is twice the weights on the GPU, since a loader fills all layers before any is processed.
-
-## Test
-
-`test_an_engine_that_has_packed_its_weights_for_marlin_says_so` in `test_sglang_live.py`.
+**Test.** `test_an_engine_that_has_packed_its_weights_for_marlin_takes_a_version` in `python/tests/stacks/test_sglang_live.py` is expected to fail. `test_an_engine_that_has_packed_its_weights_for_marlin_says_so` checks the refusal.

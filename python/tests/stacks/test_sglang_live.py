@@ -309,6 +309,14 @@ def test_an_engine_that_has_packed_its_weights_for_marlin_says_so(run, store, mo
             engine.stage()
 
 
+@known_bug("sglang-refuses-every-fp8-version-on-ampere", reshard.InvalidArgument, "for Marlin")
+def test_an_engine_that_has_packed_its_weights_for_marlin_takes_a_version(run, store, model, tmp_path):
+    with Publisher(store, model, qwen3(0).bfloat16(), names="checkpoint", quantize="fp8-block") as publisher:
+        (engine := Following(run, publisher, model, tmp_path)).publish()
+        run(rank.boot_with_marlin, engine.export())
+        engine.stage()
+
+
 @pytest.mark.parametrize(("family", "on_gpu"), [(qwen3, False), (llama, True)])
 def test_scales_that_blackwell_packs_stay_at_their_addresses(run, following, family, on_gpu):
     """This comes last, since the pretence stays."""
