@@ -1175,6 +1175,7 @@ Each file says how it ended.
 - [The way back after an upgrade's finish starts no node](way-back-after-finish-starts-no-node.md)
 - [A weight that is overwritten after its check stays wrong](weight-overwritten-after-its-check-stays-wrong.md)
 - [The wheel crashed at exit while a daemon thread was in a call](wheel-crashes-at-exit.md)
+- [A whole version stopped a frozen run for modules that load themselves](whole-version-stops-a-loaded-modules-frozen-run.md)
 - [A wiped founder never joined again](wiped-founder-never-rejoins.md)
 - [A store that came back empty at once was ready before repair](wiped-store-is-ready-before-repair.md)
 - [A wiped store vouched for a sole voter's old log](wiped-store-vouches-for-an-old-log.md)

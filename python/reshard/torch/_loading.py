@@ -30,7 +30,7 @@ EXTRA_STATE_KEY = "_extra_state"
 class Loader:
     """A state dict of new, unwritten tensors for one load into a module."""
 
-    def __init__(self, module: Module, strict: bool, scanner: Scanner) -> None:
+    def __init__(self, module: Module, strict: bool, scanner: Scanner, watched: Iterable[str]) -> None:
         self._module, self._strict, self._scanner = module, strict, scanner
         with _fsdp1.on_every_rank(module):
             shown = state_dict_of(_fsdp.at_rest(module))
@@ -41,6 +41,9 @@ class Loader:
         Scan(known).entries()
         #: What the module holds now, if it has an adapter whose base must be compared, until `load`.
         self.values = known if not isinstance(scanner, PlainScanner) and Adapters(module) else {}
+        self._watched = {name: stem(name) for name in watched if stem(name) in known}
+        #: The state dict's values for those, or after `load` the ones that it gave.
+        self._last = {key: known[key] for key in self._watched.values()}
         # A lazy parameter has a dtype, but no shape yet.
         self._shown = _blanks(
             {key: it if key in known else torch.empty((), dtype=it.dtype) for key, it in shown.items()}
@@ -58,12 +61,19 @@ class Loader:
         offered = {} if info is None or not isinstance(self._scanner, PlainScanner) else self._fit(info)
         return self._scanner(self._state, self._module), offered
 
+    def held(self) -> dict[str, torch.Tensor]:
+        """The `watched` tensors, without running the module's code. A part gets its whole tensor."""
+        own = self._module.named_parameters, self._module.named_buffers
+        found = {_names.state_key(path): it for listed in own for path, it in listed(remove_duplicate=False)}
+        return {name: found.get(key, self._last[key]) for name, key in self._watched.items()}
+
     def load(self, keys: Keys) -> None:
         """Give the module the tensors that were filled. The loader then has new, unwritten ones."""
         self.values = {}
         filled = {stem(key) for key in keys.filled}
         state: Any = OrderedDict(it for it in self._state.items() if it[0] in filled or it[0] in keys.filled)
         state._metadata = self._metadata
+        self._last = {key: state.get(key, it) for key, it in self._last.items()}
         given, self._shown = set(state), _blanks(self._shown)
         whole = self._strict and not keys.missing and given >= self._shown.keys()
         result = load_into(self._module, state, strict=whole)

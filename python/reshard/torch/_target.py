@@ -25,7 +25,6 @@ from reshard._torch.tensors import fsdp as _fsdp
 from reshard._torch.tensors.binding import Binding, shards_of
 from reshard._torch.tensors.kept import KeptParts
 from reshard._torch.tensors.modules import plain_state_dict, refuse_unheard_modules
-from reshard._torch.tensors.names import state_key
 from reshard._torch.tensors.offloading import named, refuse_offloaded, with_elements
 from reshard._torch.tensors.overlap import refuse_mapped_twice
 from reshard._torch.tensors.ownership import Ownership
@@ -40,7 +39,9 @@ from ._one_pass import Checked, OnePass
 class Look:
     """The tensors that one call fills: the target's own, or a loader's, which depend on the version."""
 
-    def __init__(self, found: Found, strict: bool, scanner: Scanner, info: Info | None) -> None:
+    def __init__(
+        self, found: Found, strict: bool, scanner: Scanner, info: Info | None, watched: Iterable[str] = ()
+    ) -> None:
         self.loader: Loader | None = None
         self.module = found if isinstance(found, torch.nn.Module) else None
         self.offered: dict[str, str] = {}
@@ -55,7 +56,7 @@ class Look:
         else:
             # The module's own code for saving may read its tensors.
             refuse_unmapped(itertools.chain(found.parameters(), found.buffers()))
-            self.loader = Loader(found, strict, scanner)
+            self.loader = Loader(found, strict, scanner, watched)
             self.fit(info)
 
     def fit(self, info: Info | None) -> None:
@@ -74,11 +75,8 @@ class Look:
         return self.module.named_parameters()
 
     def by_key(self) -> dict[str, torch.Tensor]:
-        """What the target holds, as far as that is known without running its code."""
-        if self.loader is None or self.module is None:
-            return dict(named(self.scan))
-        own = self.module.named_parameters, self.module.named_buffers
-        return {state_key(path): it for listed in own for path, it in listed(remove_duplicate=False)}
+        """What the target holds. A loader knows only the tensors that it has watched."""
+        return dict(named(self.scan)) if self.loader is None else self.loader.held()
 
     def with_values(self, scanner: Scanner) -> Scan:
         """A scan of what the target holds now. A loader's own has blanks."""
@@ -167,11 +165,11 @@ class Target:
         """Notice tensors that were replaced. If their boxes changed too, this closes staged versions."""
         _, binding = self._opened()
         found = resolve(self._state)
-        look = Look(found, self._strict, self._scanner, self._matched)
+        look = Look(found, self._strict, self._scanner, self._matched, self._kept.watched())
         if look.loader is not None or not binding.fits(look.scan):
             refuse_offloaded(look.own_tensors(), self._had_elements)
             if (kept := self._ownership.lasting(found)) is not found:
-                look = Look(kept, self._strict, self._scanner, self._matched)
+                look = Look(kept, self._strict, self._scanner, self._matched, self._kept.watched())
             self._bind(look, self._matched)
         else:
             binding.borrow(look.scan)

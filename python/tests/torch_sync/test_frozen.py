@@ -1,5 +1,7 @@
 """Parts that a trainer declares frozen."""
 
+import copy
+
 import peft
 import pytest
 import torch
@@ -110,6 +112,32 @@ def test_whole_versions_may_bring_a_frozen_part_and_repeat_it(store, model, is_h
     run.fetch(run.publish(tower))
     run.fetch(earlier)
     assert torch.equal(run.worker.tower.weight, tower)
+
+
+class Counting(torch.nn.Linear):
+    def get_extra_state(self):
+        return self.count
+
+    def set_extra_state(self, state):
+        self.count = state.clone()
+
+
+def test_a_whole_version_may_repeat_frozen_state_that_is_no_parameter_or_buffer(store, model):
+    trainer = torch.nn.ModuleDict({"tower": Counting(4, 4), "text": torch.nn.Linear(4, 4)})
+    trainer.tower.count = torch.ones(1)
+    fetch, text = Subscriber(store, model, copy.deepcopy(trainer)).fetch, {"text": trainer.text}
+
+    def follow(source, **options):
+        with Publisher(store, model, source, **options) as publisher:
+            return fetch(publisher.publish().wait())
+
+    follow(torch.nn.ModuleDict(text), frozen=["tower"])
+    follow(trainer)
+    assert follow(torch.nn.ModuleDict(text), frozen=["tower"]) == 3
+    trainer.tower.count += 1
+    follow(trainer)
+    with pytest.raises(reshard.InvalidArgument, match=r"leaves 'tower\._extra_state' out as frozen"):
+        follow(torch.nn.ModuleDict(text), frozen=["tower"])
 
 
 @known_bug("late-reader-keeps-a-rolled-back-frozen-part", AssertionError, "has the rolled-back tower")

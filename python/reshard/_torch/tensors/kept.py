@@ -42,6 +42,10 @@ class KeptParts:
         self._changed = {name: it for name, it in self._changed.items() if is_within(name, but_for)}
         self._writers = self._writers if but_for else {}
 
+    def watched(self) -> Iterator[str]:
+        """The tensors that the next write may read."""
+        return itertools.chain(self._last, self._sums)
+
     def check(self, model: str, info: Info, kept: frozenset[str]) -> None:
         """Refuse a version that would be mixed with another. It touches no tensor."""
         if model != self._model or kept <= self._last:
