@@ -15,7 +15,7 @@
 | Stop the server, so that it restarts | A whole fleet would stop at once. |
 | Compare what the files mean | Chosen. The stop tokens are one set, from both configs and the tokenizer. |
 
-A replica that started from a checkpoint isn't checked: its operator chose those files, and TRL changes the special tokens in ordinary runs. A version leaves alone what it has no file for. A tokenizer that needs its own code is compared by its bytes, and a processor's settings for images aren't compared.
+A replica that started from a checkpoint isn't checked: its operator chose those files, and TRL changes the special tokens in ordinary runs. A version leaves alone what it has no file for. A tokenizer that needs its own code is compared by its bytes. [Processors and vLLM's own stop tokens](replicas-of-one-version-see-images-differently.md) came later.
 
 **Cost.** Each rank of such a replica keeps a few copies of the tokenizer's files, and compares them while it stages. It loads a tokenizer only when the bytes are new.
 

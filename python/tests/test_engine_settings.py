@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import json
 import shlex
 from functools import partial
 
@@ -165,7 +166,7 @@ def saved(folder, text=None, stops=1, **sampling):
     transformers.GenerationConfig(eos_token_id=stops, do_sample=True, **sampling).save_pretrained(folder)
     if text is not None:
         text.save_pretrained(folder)
-    return {it.name: it.read_bytes() for it in folder.iterdir()}
+    return {it.relative_to(folder).as_posix(): it.read_bytes() for it in folder.rglob("*.*")}
 
 
 def check_version(store, model, folder, files):
@@ -182,6 +183,7 @@ def check_version(store, model, folder, files):
         ("eos_token_id=0,2", {"stops": 2}),
         ("eos_token_id=1,2", {"text": tokenizer(eos="c")}),
         ("temperature=0.5", {"temperature": 0.5}),
+        ("skip_special_tokens=False", {"skip_special_tokens": False}),
         ("chat_template=", {"text": tokenizer(template="{{ messages[0] }}")}),
         ("tokenizer=", {"text": tokenizer("acb")}),
     ],
@@ -194,6 +196,31 @@ def test_a_replica_that_took_its_files_from_the_store_refuses_others(
     files = saved(tmp_path / "version", **changes)
     check_version(store, model, own, files)
     follow_the_advice(monkeypatch, partial(check_version, store, model, taken, files), f"{name}.*restart")
+
+
+def test_a_stop_that_only_the_config_had_is_new_to_vllm(store, model, tmp_path, monkeypatch):
+    files = saved(taken := tmp_path.joinpath(*starting.FOLDERS, "hash"), stops=[1, 2])
+    transformers.GenerationConfig(eos_token_id=1).save_pretrained(taken)
+    check = partial(check_version, store, model, taken, files)
+    follow_the_advice(monkeypatch, check, "generation_config.eos_token_id=1,2")
+
+
+@pytest.mark.parametrize("in_one_file", [False, True])
+def test_named_chat_templates_are_compared_wherever_they_are_saved(
+    store, model, tmp_path, monkeypatch, in_one_file
+):
+    templates = {"default": "{{ messages }}", "tool_use": "{{ tools }}"}
+    saved(
+        taken := tmp_path.joinpath(*starting.FOLDERS, "hash"),
+        tokenizer(template=None if in_one_file else templates),
+    )
+    if in_one_file:
+        listed = [{"name": name, "template": it} for name, it in templates.items()]
+        config = json.loads((file := taken / "tokenizer_config.json").read_text())
+        file.write_text(json.dumps(config | {"chat_template": listed}))
+    check_version(store, model, taken, saved(tmp_path / "same", tokenizer(template=templates)))
+    files = saved(tmp_path / "other", tokenizer(template=templates | {"tool_use": "{{ tools[0] }}"}))
+    follow_the_advice(monkeypatch, partial(check_version, store, model, taken, files), "chat_template=")
 
 
 def test_a_trainer_may_save_the_same_tokenizer_and_stops_in_its_own_way(store, model, tmp_path):
