@@ -6,25 +6,54 @@ Each file has one bug, with its cause, its test and how it ended. `scripts/index
 
 The [known issues](../../docs/known-issues.md) say what to do about each.
 
+- [A host that names two racks counts as a second rack behind a full trail](disputed-host-is-a-second-rack-behind-a-full-trail.md)
+- [Engines rounded a layer that stays plain for its shape](engines-round-a-layer-that-stays-plain-for-its-shape.md)
+- [A first version passed a weight that had overflowed](first-version-passes-an-overflow.md)
 - [A hold without a claim outlives its close](hold-without-a-claim-outlives-its-close.md)
 - [A killed export left a prefix with neither checkpoint](killed-export-leaves-no-checkpoint-in-the-bucket.md)
 - [Killed exports and jobs left parts, locks and folders](killed-exports-and-jobs-leave-files.md)
+- [`version` named a version for shared arrays that held a mix](killed-reader-leaves-shared-arrays-mixed.md)
 - [Open: a fleet of 1,000 hosts has a slow sync now and then](large-fleet-has-slow-syncs.md)
+- [A reader that joined late keeps a rolled-back frozen part](late-reader-keeps-a-rolled-back-frozen-part.md)
 - [A late wait takes a whole pass](late-wait-takes-a-pass.md)
+- [`load` makes the node fill a whole buffer](load-makes-the-node-fill-a-whole-buffer.md)
+- [`load` sends whole bytes uncoded](load-sends-whole-bytes-uncoded.md)
 - [A long first load counts as a failure](long-first-load-counts-as-a-failure.md)
+- [A model with a mask couldn't publish after a lost version](masked-model-cannot-publish-after-a-lost-version.md)
+- [A store stays down after another node has taken its old address](node-stays-out-after-its-old-ip-is-reused.md)
+- [Parity misses a run of a 32nd of the file](parity-misses-a-run-of-a-32nd-of-the-file.md)
 - [A pass outlasts its pace, and one publish waits for the rest](pass-outlasts-its-pace.md)
 - [A publish copies a full holder's chains](publish-copies-a-full-holders-chains.md)
 - [Races on a choked link outlast the publish](races-on-a-choked-link-outlast-the-publish.md)
+- [A rank that dies in the vote can leave the survivors on two versions](rank-dies-in-the-vote.md)
 - [A read gets `Full` while its node has no free file](read-gets-full-while-its-node-has-no-files.md)
 - [Repair gives way at each failed step of a chain](repair-gives-way-at-each-failed-step.md)
+- [Repair under steady syncs leaves one copy for long](repair-under-steady-syncs-leaves-one-copy-for-long.md)
 - [A read at a restless far site takes over 6 s](restless-far-site-reads-slowly.md)
+- [A resumed run that doesn't claim is refused only at its first save](resumed-run-without-a-claim-loses-its-steps.md)
+- [`revoke` passes over a node whose own credential is revoked](revoke-passes-over-a-node-whose-own-credential-is-revoked.md)
+- [`after=` refused a trainer's own last save, and a pickle vouched for an early load](save-after-the-trainers-own-save-is-refused.md)
 - [A second limp among three voters lasts longer](second-limp-of-three-voters-lasts-longer.md)
+- [SGLang drops the scales of Llama's FP8 blocks](sglang-drops-llamas-block-scales.md)
+- [SGLang fails to load some families' quantised exports](sglang-fails-on-some-families-quantised-exports.md)
+- [SGLang refuses every FP8 version on Ampere](sglang-refuses-every-fp8-version-on-ampere.md)
 - [A very short `stage` can leave a lasting hold](short-stage-poll-holds-for-good.md)
+- [One slow disk delays a large step](slow-disk-delays-a-large-step.md)
+- [A slow far host stalls its site's other models](slow-far-host-stalls-its-sites-other-models.md)
+- [A slow host makes its healthy twin's reads fail with `Full`](slow-host-makes-its-healthy-twin-full.md)
 - [A stager's upgrade strands a dead worker's hold](stagers-upgrade-strands-a-dead-workers-hold.md)
 - [A stand-in keeps a whole run of deltas](stand-in-keeps-a-run-of-deltas.md)
+- [Behind a sticky balancer, a send returned while other replicas kept old weights](sticky-balancer-hides-replicas.md)
+- [`store_as` locks out a worker whose target is a dict](store-as-locks-out-a-worker-whose-target-is-a-dict.md)
+- [A store that slows by degrees stops the trainer](store-that-slows-by-degrees-stops-the-trainer.md)
 - [Open: the real job doesn't always sync within 10 s](sync-misses-ten-seconds.md)
+- [The syncs after a lost disk are slow](syncs-after-a-lost-disk-are-slow.md)
+- [With two stores, a trainer's one broken link stops its commits](trainers-one-broken-link-stops-commits-on-two-stores.md)
 - [Under FSDP, TRL's walk neither merges nor dequantises](trl-under-fsdp-neither-merges-nor-dequantises.md)
 - [Two of three voters once gave no answer after a Slurm job lost its first host](two-of-three-voters-once-gave-no-answer.md)
+- [`version` is stale after another reader of the process has filled its array](version-is-stale-after-another-reader-in-the-process.md)
+- [A version without a config is judged by its tensors](version-without-a-config-is-judged-by-its-tensors.md)
+- [A weight that is overwritten after its check stays wrong](weight-overwritten-after-its-check-stays-wrong.md)
 
 ## Limits
 
@@ -38,18 +67,16 @@ These lie outside the [fault model](../../docs/guarantees.md#the-fault-model).
 - [A force lacks the commits, pins and holds that its survivor never got](force-lacks-what-its-survivor-missed.md)
 - [An import committed shards of two steps](import-mixes-two-checkpoints-during-save-pretrained.md)
 - [A Slurm job that loses its first host at its start keeps the others](job-that-loses-its-first-host-at-its-start-stays.md)
-- [`version` named a version for shared arrays that held a mix](killed-reader-leaves-shared-arrays-mixed.md)
+- [The kept folders of a job that had lost a host didn't start](kept-folders-of-a-job-that-lost-a-host-do-not-start.md)
 - [A spill file that failed in mid-write left mixed arrays](large-spill-fails-with-no-store.md)
 - [Voters that were called lost still answer behind a cut](lost-voters-answer-behind-a-cut.md)
 - [Memory that is mapped twice passed behind a custom planner, and on a device](mapped-twice-behind-a-planner.md)
 - [A node can forge weights](node-can-forge-weights.md)
 - [`--trust-disk` saves on damage, and a version in memory dies with its stores](options-that-give-up-safety.md)
-- [A rank that dies in the vote can leave the survivors on two versions](rank-dies-in-the-vote.md)
 - [A force or a restore falls below numbers that no node remembers](restore-falls-below-unseen-numbers.md)
 - [Restoring every node gave numbers again](restoring-every-node-reuses-numbers.md)
 - [A sole voter's disk takes the catalog with it](sole-voters-disk-takes-the-catalog.md)
 - [The fault tests steered around a stall of three voters](stall-of-three-voters.md)
-- [Behind a sticky balancer, a send returned while other replicas kept old weights](sticky-balancer-hides-replicas.md)
 - [A tensor that torch made over another's memory hides that the other has moved](tensor-over-a-moved-tensor.md)
 - [Two voters with old disks gave other bytes under one number](two-old-disks-reuse-a-number.md)
 - [A version that readers have is lost before it is saved](version-that-readers-have-is-lost.md)
@@ -214,7 +241,6 @@ Each file says how it ended.
 - [A disk that failed under a spill file left the arrays part old and part new](disk-fails-while-spill-is-applied.md)
 - [A version on disk got its second copy in memory](disk-version-repaired-into-memory.md)
 - [A store that was once displaced stayed so](displaced-for-good.md)
-- [A host that names two racks counts as a second rack behind a full trail](disputed-host-is-a-second-rack-behind-a-full-trail.md)
 - [A view that came through DLPack hid that its tensor had moved](dlpack-view-of-moved-tensor.md)
 - [Two hosts with Docker's address made two launches look like one](docker-bridge-joins-two-launches.md)
 - [A doomed version waits minutes for `Lost`](doomed-version-waits-minutes-for-lost.md)
@@ -247,7 +273,6 @@ Each file says how it ended.
 - [An engine served a version with another config](engine-serves-a-version-with-another-config.md)
 - [An engine with only its node's socket loaded no version](engine-with-only-its-nodes-socket-loads-nothing.md)
 - [Engines on recent GPUs quantised FP8 blocks again](engines-quantise-fp8-blocks-again.md)
-- [Engines rounded a layer that stays plain for its shape](engines-round-a-layer-that-stays-plain-for-its-shape.md)
 - [Enrolling a host again dropped its settings](enroll-again-drops-settings.md)
 - [`enroll` succeeded though its node stayed out](enroll-again-succeeds-and-leaves-the-node-out.md)
 - [`enroll voter` succeeded for a host that would never vote](enroll-of-a-removed-voter-succeeds.md)
@@ -299,7 +324,6 @@ Each file says how it ended.
 - [A first save was not fenced around an upgrade](first-save-is-unfenced-around-an-upgrade.md)
 - [A woken trainer's first save took its model over](first-save-of-a-woken-trainer.md)
 - [A first version passed an overflow in a merged, yielded or sharded weight](first-version-passes-a-merged-or-yielded-overflow.md)
-- [A first version passed a weight that had overflowed](first-version-passes-an-overflow.md)
 - [A fleet's versions kept the tokenizer of the first sync](fleets-version-has-an-old-tokenizer.md)
 - [A bit that flips in a device's lists sends reads and writes astray](flip-in-a-devices-lists.md)
 - [A bit that flips in a mirror between two parts reaches the caller](flip-in-a-mirror-between-two-parts.md)
@@ -473,7 +497,6 @@ Each file says how it ended.
 - [A keeper keeps a removed version](keeper-keeps-a-removed-version.md)
 - [A keeper serves a bit that flipped after its last check](keeper-trusts-a-recent-check.md)
 - [A state dict was loaded into another model that shared a layer](kept-dict-finds-wrong-module.md)
-- [The kept folders of a job that had lost a host didn't start](kept-folders-of-a-job-that-lost-a-host-do-not-start.md)
 - [A module whose `state_dict()` was the target kept old values](kept-state-dict-gets-old-values.md)
 - [A killed job lost pins after a wait had passed](killed-job-drops-pins-that-a-wait-confirmed.md)
 - [A killed Ray driver deleted a job that had set its own archive](killed-ray-driver-deletes-a-job-that-set-its-own-archive.md)
@@ -498,7 +521,6 @@ Each file says how it ended.
 - [Ranks resumed from different checkpoints](late-rank-loads-another-checkpoint.md)
 - [A rank that was late once stayed a call behind, and split a replica](late-rank-stays-a-call-behind.md)
 - [A late claim let a trainer save over its successor](late-ranks-claim-lets-a-fresh-start-save-over-the-successor.md)
-- [A reader that joined late keeps a rolled-back frozen part](late-reader-keeps-a-rolled-back-frozen-part.md)
 - [A save in process mode could get the result of another writer's](later-writer-shares-the-saving-process.md)
 - [A leader that could not dial a store stopped all commits](leader-that-cannot-dial-a-store-stops-commits.md)
 - [A leader with a blocked log couldn't step down](leader-with-blocked-log-never-steps-down.md)
@@ -521,8 +543,6 @@ Each file says how it ended.
 - [A live map misses a cache outside the model](live-map-misses-a-cache-outside-the-model.md)
 - [A live map misses what a loader would decide](live-map-misses-what-a-loader-decides.md)
 - [The Kubernetes example killed a store with many files at every start](liveness-probe-kills-a-starting-store.md)
-- [`load` makes the node fill a whole buffer](load-makes-the-node-fill-a-whole-buffer.md)
-- [`load` sends whole bytes uncoded](load-sends-whole-bytes-uncoded.md)
 - [`load` stayed with a version that couldn't be read](load-stays-with-an-unreadable-version.md)
 - [`load` vouched for what another process had written](load-vouches-for-anothers-writes.md)
 - [A loaded adapter outlasted its base](loaded-adapter-outlasts-its-base.md)
@@ -547,7 +567,6 @@ Each file says how it ended.
 - [Very many holds stopped a slow leader for good](many-holds-stop-the-catalog.md)
 - [Many pins silenced the catalog at each sync](many-pins-stall-catalog.md)
 - [A map shuffles Blackwell's experts on the host](map-shuffles-blackwells-experts-on-the-host.md)
-- [A model with a mask couldn't publish after a lost version](masked-model-cannot-publish-after-a-lost-version.md)
 - [A group never opened if its master had two addresses](master-with-two-addresses-never-opens.md)
 - [Healthy ranks timed out after torchrun restarted them](meeting-count-survives-restart.md)
 - [A hook for one layer passed the check of Megatron's recording](megatron-hook-for-one-layer-passes-the-check.md)
@@ -593,7 +612,6 @@ Each file says how it ended.
 - [A new HTTP process of SGLang waited for a warm-up that couldn't end](new-sglang-process-waits-for-a-warm-up-that-cannot-end.md)
 - [A job resumed while the one before it was still archiving](next-job-starts-within-its-predecessors-grace.md)
 - [One pause of its node hung a reader that had no network](node-pause-hangs-socket-only-fetch.md)
-- [A store stays down after another node has taken its old address](node-stays-out-after-its-old-ip-is-reused.md)
 - [A server that said `NotImplemented` with the status 400 took no archive](not-implemented-with-another-status.md)
 - [The numbers of repeated restores are used again](numbers-of-repeated-restores-are-used-again.md)
 - [A NumPy view hid that its tensor had moved](numpy-view-of-moved-tensor-is-used.md)
@@ -637,7 +655,6 @@ Each file says how it ended.
 - [Overlapping saves in children locked their trainer out](overlapping-child-saves-lock-their-trainer-out.md)
 - [A large table in a config held up a publish for a minute](own-defaults-is-quadratic.md)
 - [A proxy of the engine's own user passed its guard](own-users-proxy-passes-the-guard.md)
-- [Parity misses a run of a 32nd of the file](parity-misses-a-run-of-a-32nd-of-the-file.md)
 - [A poll's parked work kept the room from the same reader's fetch](parked-poll-keeps-the-room.md)
 - [A kept `state_dict()` isn't refused once its module's parameters are swapped](parting-misses-swapped-parameters.md)
 - [Correct programs that keep a `state_dict()` were refused](parting-refuses-correct-dicts.md)
@@ -755,15 +772,17 @@ Each file says how it ended.
 - [Repair insisted on a store that couldn't reach the source](repair-insists-on-unreachable-target.md)
 - [Repair put a coded copy beside a plain one](repair-makes-a-mixed-pair.md)
 - [Repair plans every waiting copy after each one](repair-plans-every-copy-after-each-one.md)
-- [Repair under steady syncs leaves one copy for long](repair-under-steady-syncs-leaves-one-copy-for-long.md)
 - [A repeated move never returns beside a slow disk](repeated-move-never-returns-beside-a-slow-disk.md)
 - [Ranks whose steps begin again were levelled an epoch apart](repeating-steps-mix-after-a-failure.md)
 - [A replaced launch opened again after an upgrade's finish](replaced-launch-reopens-after-finish.md)
 - [A replica could go back though a newer version existed](replica-goes-back-though-a-newer-version-exists.md)
 - [A replica never found a new `reshard up`](replica-never-finds-a-new-reshard-up.md)
+- [A replica refused a processor that a trainer had saved again](replica-refuses-a-processor-that-a-trainer-saved-again.md)
+- [A replica refused named chat templates that a trainer had saved again](replica-refuses-named-chat-templates-that-a-trainer-saved-again.md)
 - [A replica went on serving a removed version](replica-serves-a-removed-version.md)
 - [Ranks that shared their weights added each step twice](replica-shares-memory.md)
 - [Replicas in containers were listed as one](replicas-merge-by-default-name.md)
+- [Replicas of one version saw images differently](replicas-of-one-version-see-images-differently.md)
 - [Replicas of one version stopped at different tokens](replicas-of-one-version-stop-at-different-tokens.md)
 - [Replicas that shared a KV cache answered from each other's version](replicas-that-share-a-kv-cache-answer-from-each-others-version.md)
 - [The export of a LoRA with replicated layers didn't load](replicated-layers-pass-for-a-changed-base.md)
@@ -802,7 +821,6 @@ Each file says how it ended.
 - [Each job of a chain went back to the first one's id](resubmitted-job-goes-back-to-its-id.md)
 - [A resume after `--newest-only` published an older version](resume-after-newest-only-publishes-an-older-version.md)
 - [A resumed job finds no checkpoint](resumed-job-finds-no-checkpoint-and-starts-again.md)
-- [A resumed run that doesn't claim is refused only at its first save](resumed-run-without-a-claim-loses-its-steps.md)
 - [One `remove_model` took effect twice](retried-change-is-applied-twice.md)
 - [A retried vLLM update left half a fused layer unwritten](retried-vllm-update-is-wrong.md)
 - [A rank that retried a step was given a revert's number](retrying-rank-gets-a-reverts-number.md)
@@ -825,7 +843,6 @@ Each file says how it ended.
 - [Two revocations at once stopped the catalog](revocations-at-once-stop-the-catalog.md)
 - [A new leader revoked the credential of most voters](revoke-after-election-locks-the-cluster.md)
 - [A revocation counted on a voter that had just been killed](revoke-counts-a-killed-voter.md)
-- [`revoke` passes over a node whose own credential is revoked](revoke-passes-over-a-node-whose-own-credential-is-revoked.md)
 - [A revoked administrator formatted a waiting node](revoked-admin-formats-a-waiting-node.md)
 - [A revoked reader saw later versions in its mapping](revoked-reader-keeps-shared-buffer.md)
 - [A revoked reader stayed listed, and kept its version](revoked-reader-stays-listed.md)
@@ -851,7 +868,6 @@ Each file says how it ended.
 - [A round trip lost all but the first shard's metadata](round-trip-loses-shard-metadata.md)
 - [vLLM's Rust front end had no guard](rust-front-end-has-no-guard.md)
 - [A store whose runtime had ended gave holds that held nothing](rust-hold-on-another-runtime-holds-nothing.md)
-- [`after=` refused a trainer's own last save, and a pickle vouched for an early load](save-after-the-trainers-own-save-is-refused.md)
 - [A save in a child process counted as another trainer's](save-in-a-child-process-counts-as-another-trainer.md)
 - [A force pinned a version that still waited for a rack](save-in-doubt-pins-within-one-rack.md)
 - [A saved step that was retried after an epoch's turn raised `Conflict`](saved-step-conflicts-after-an-epoch.md)
@@ -872,16 +888,13 @@ Each file says how it ended.
 - [An engine ignores a setting that a version's own code reads indirectly](settings-of-own-code.md)
 - [SGLang's API keys left the route for loads open](sglang-api-keys-leave-the-load-route-open.md)
 - [SGLang's decoder gave its own label to another version's prefill](sglang-decodes-another-versions-prefill.md)
-- [SGLang drops the scales of Llama's FP8 blocks](sglang-drops-llamas-block-scales.md)
 - [SGLang's embeddings named an older version](sglang-embedding-names-another-version.md)
-- [SGLang fails to load some families' quantised exports](sglang-fails-on-some-families-quantised-exports.md)
 - [SGLang keeps an old version's position embeddings of images](sglang-keeps-old-position-embeddings-of-images.md)
 - [Each load aborted SGLang's beam searches](sglang-load-aborts-running-requests.md)
 - [A load ended a user's pause of SGLang](sglang-load-ends-a-users-pause.md)
 - [SGLang on Blackwell took no version in FP8 blocks](sglang-on-blackwell-refuses-fp8-blocks.md)
 - [SGLang's OpenAI routes named only the first choice's version](sglang-openai-answer-names-only-its-first-choices-version.md)
 - [SGLang refuses every version in `fp8-channel`](sglang-refuses-every-fp8-channel-version.md)
-- [SGLang refuses every FP8 version on Ampere](sglang-refuses-every-fp8-version-on-ampere.md)
 - [SGLang refuses frozen parts for good after a release](sglang-refuses-frozen-parts-for-good-after-a-release.md)
 - [A rehearsal overwrites DeepSeek's absorbed attention on Blackwell](sglang-rehearsal-overwrites-absorbed-attention-on-blackwell.md)
 - [SGLang's reload leaves a cache that is keyed on the version counter](sglang-reload-leaves-a-cache-keyed-on-the-version-counter.md)
@@ -913,14 +926,11 @@ Each file says how it ended.
 - [Short polls never got a version while a hold took over half a second](slow-catalog-starves-short-polls.md)
 - [Slow couriers send a whole fleet to the leader](slow-couriers-send-a-fleet-to-the-leader.md)
 - [A slow disk blocks a relaunched trainer](slow-disk-blocks-a-relaunched-trainer.md)
-- [One slow disk delays a large step](slow-disk-delays-a-large-step.md)
 - [A slow disk stalls commits once 16 versions are unsaved](slow-disk-stalls-sparse-commits-once-the-trail-is-full.md)
 - [`status` called a version on very slow disks unreadable](slow-disks-are-called-unreadable.md)
-- [A slow far host stalls its site's other models](slow-far-host-stalls-its-sites-other-models.md)
 - [A slow HEAD brought old pins back](slow-head-brings-old-pins-back.md)
 - [A holder with a slow disk kept repair from replacing it](slow-holder-keeps-its-chain-busy.md)
 - [Saving a small model waits for a slow disk](slow-holder-of-a-small-model-is-never-passed-by.md)
-- [A slow host makes its healthy twin's reads fail with `Full`](slow-host-makes-its-healthy-twin-full.md)
 - [The leader passed sound keepers over, and took a slow one back](slow-keepers-are-misjudged.md)
 - [The last copy on a slow disk was never read](slow-last-copy-is-never-read.md)
 - [A slow owner holds up a whole version](slow-owner-holds-up-a-whole-version.md)
@@ -977,7 +987,6 @@ Each file says how it ended.
 - [`store.close()` succeeded though pinned publishes never committed](store-close-hides-versions-that-never-committed.md)
 - [`store.close()` returned while an earlier writer's version was unsaved](store-close-passes-over-an-earlier-writers-version.md)
 - [A store in a crash loop stopped all saving](store-in-a-crash-loop-stops-saving.md)
-- [A store that slows by degrees stops the trainer](store-that-slows-by-degrees-stops-the-trainer.md)
 - [A store that had failed one read-back got no more copies](store-that-was-cut-off-is-never-asked-again.md)
 - [A store without its host's rack stopped all saving](store-without-its-hosts-rack-stops-saving.md)
 - [Stores on empty mount points took commits](stores-on-empty-mount-points.md)
@@ -995,7 +1004,6 @@ Each file says how it ended.
 - [A sync outlasted its `timeout` when vLLM hung or a rank was late](sync-ignores-its-timeout.md)
 - [vLLM's trainer engine failed on `timeout=math.inf`](sync-refuses-endless-timeout.md)
 - [A sync with a `timeout` failed behind an asynchronous save](sync-times-out-behind-a-save.md)
-- [The syncs after a lost disk are slow](syncs-after-a-lost-disk-are-slow.md)
 - [T5Gemma 2's FP8 export loaded without the scales of its vision layers](t5gemma2-fp8-export-loses-its-vision-scales.md)
 - [A site's prolog made a job's listeners deaf](task-prolog-deafens-the-listeners.md)
 - [A team's admin ends the operator's archive](team-admin-ends-the-archive.md)
@@ -1020,7 +1028,6 @@ Each file says how it ended.
 - [A part that was trained passed for frozen](trained-part-passed-for-frozen.md)
 - [A trainer that was paused in its load saved over its successor](trainer-paused-in-its-load-saves-over-its-successor.md)
 - [A trainer that loaded in a child saved over its successor](trainer-that-loads-in-a-child-saves-over-its-successor.md)
-- [With two stores, a trainer's one broken link stops its commits](trainers-one-broken-link-stops-commits-on-two-stores.md)
 - [A PEFT model with `ensure_weight_tying` couldn't be a target](transposed-ties-are-refused.md)
 - [The trial of a backup hijacks the archive](trial-of-a-backup-hijacks-the-archive.md)
 - [A backup's trial lacked its last versions](trial-of-a-backup-lacks-its-last-versions.md)
@@ -1099,12 +1106,10 @@ Each file says how it ended.
 - [A version is lost in the moment that its disks work again](version-is-lost-once-its-disks-are-well-again.md)
 - [A version was saved in one rack beside a store that named none](version-is-saved-in-one-rack-beside-a-store-without-it.md)
 - [A version is saved within one rack](version-is-saved-within-one-rack.md)
-- [`version` is stale after another reader of the process has filled its array](version-is-stale-after-another-reader-in-the-process.md)
 - [`version` was stale for tensors that were shared after a fetch](version-is-stale-for-tensors-shared-after-a-fetch.md)
 - [A version was lost while its stand-in was only away](version-lost-while-its-stand-in-is-away.md)
 - [A job resumed a version that was removed before `upgrade --finish`](version-removed-before-finish-is-resumed.md)
 - [A version that waits for a rack is never called lost](version-that-awaits-a-rack-is-never-lost.md)
-- [A version without a config is judged by its tensors](version-without-a-config-is-judged-by-its-tensors.md)
 - [Before `upgrade --finish`, a publish that could never fit deleted unarchived versions](versions-yield-in-vain-before-the-upgrades-finish.md)
 - [An import that could never fit deleted unarchived versions](versions-yield-to-a-hopeless-import.md)
 - [Unarchived versions yield to a publish that fits only one rack](versions-yield-to-a-publish-that-fits-only-one-rack.md)
@@ -1173,7 +1178,6 @@ Each file says how it ended.
 - [A store that took no connections was never repaired away](walled-store-is-never-repaired.md)
 - [A watch slept on after its lost version was removed](watch-sleeps-on-after-its-lost-version-is-removed.md)
 - [The way back after an upgrade's finish starts no node](way-back-after-finish-starts-no-node.md)
-- [A weight that is overwritten after its check stays wrong](weight-overwritten-after-its-check-stays-wrong.md)
 - [The wheel crashed at exit while a daemon thread was in a call](wheel-crashes-at-exit.md)
 - [A whole version stopped a frozen run for modules that load themselves](whole-version-stops-a-loaded-modules-frozen-run.md)
 - [A wiped founder never joined again](wiped-founder-never-rejoins.md)

@@ -11,6 +11,7 @@ import torch
 import torch.distributed as dist
 import transformers
 from conftest import COMMAND
+from known import known_bug
 
 from reshard import InvalidArgument
 from reshard.torch import Publisher, Subscriber
@@ -46,6 +47,17 @@ def test_a_plain_dtype_spares_what_transformers_loads_in_f32(store, model, tmp_p
     # A worker that has cast all of its model still takes the version.
     Publisher(store, model, trainer, store_as=dtype).publish().wait()
     Subscriber(store, model, copy.deepcopy(trainer).to(dtype)).fetch()
+
+
+@known_bug("store-as-locks-out-a-worker-whose-target-is-a-dict", InvalidArgument, "store_as")
+def test_a_dict_in_bf16_takes_what_a_plain_dtype_has_spared(store, model):
+    trainer = every_family.tiny("deepseek_v4").float()
+    Publisher(store, model, trainer, store_as=torch.bfloat16).publish().wait()
+    target = dict(copy.deepcopy(trainer).bfloat16().state_dict())
+    with Subscriber(store, model, target, cast=True) as casting:
+        version = casting.fetch()
+    with Subscriber(store, model, target) as subscriber:
+        assert subscriber.fetch() == version
 
 
 def test_a_routers_bias_is_known_by_its_name_and_a_function_still_casts_it(store, model):
