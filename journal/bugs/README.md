@@ -122,6 +122,7 @@ Each file says how it ended.
 - [An empty folder replaced the last backup](backup-recipe-passes-on-an-empty-folder.md)
 - [The guide's backup missed a folder on a data disk](backup-recipes-on-a-data-disk.md)
 - [Two recipes for backups came to a dead end](backup-recipes-stop-short.md)
+- [A backup's marks stopped the upgrade of a cluster that had gone back](backups-marks-stop-the-upgrade-of-a-cluster-that-went-back.md)
 - [One rank's bad `meta` left the others waiting in a save](bad-meta-on-one-rank-stalls-save.md)
 - [A beam search had wrong spans](beam-search-has-wrong-spans.md)
 - [A blink of full disks lost an intact version](blink-of-full-disks-loses-a-version.md)
@@ -484,6 +485,7 @@ Each file says how it ended.
 - [`job finish` gives up after `rm` of the latest version](job-finish-drops-versions-after-rm-of-the-latest.md)
 - [`job finish` gave up while its nodes restarted](job-finish-gives-up-while-its-nodes-restart.md)
 - [`job finish` passes with nothing archived](job-finish-passes-with-nothing-archived-after-rm-of-the-model.md)
+- [A job rolled back the archive of a model that it only read](job-rolls-back-the-archive-of-a-model-that-it-only-read.md)
 - [A job that its predecessor submitted resumed an old version](job-that-its-predecessor-submits-misses-the-last-versions.md)
 - [A job that only reads rolls the archive back](job-that-only-reads-rolls-the-archive-back.md)
 - [A job that had set its own archive succeeded with nothing archived](job-with-its-own-archive-succeeds-unarchived.md)

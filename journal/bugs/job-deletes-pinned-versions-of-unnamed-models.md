@@ -14,7 +14,7 @@ A job with an archive wrote its checkpoints to a model that `$RESHARD_JOB_MODELS
 
 ## Fix
 
-It first gives the job's archive to every other model that has a pin, so their pinned and last versions go up too. The next job doesn't resume them unless it names them.
+It first gives an archive to every other model that has a pin, so their pinned and last versions go up too. That is [a place apart](job-rolls-back-the-archive-of-a-model-that-it-only-read.md), from which the next job doesn't resume.
 
 To archive every model would upload each job's scratch models. To keep the folders instead would fill the hosts' disks, job after job. A job with no archive has nowhere to put anything, and [can't be given one later](../a-job-names-its-archive.md), so its end still deletes all.
 
@@ -24,4 +24,4 @@ To archive every model would upload each job's scratch models. To keep the folde
 
 ## Cost
 
-A job that pins a model which it doesn't name uploads that at its end, unless it unpins it first. Two such jobs leave two newest versions, so a later job that names the model must give an id.
+A job that pins a model which it doesn't name uploads that at its end, unless it unpins it first. Two such jobs leave two newest versions there, so a restore must give an id.

@@ -84,6 +84,7 @@ def test_without_times_of_birth_or_handles_only_the_recipes_marks_tell_a_copy(ma
     calls, guide = "statx,name_to_handle_at", (HERE.parents[2] / "docs/operations/backups.md").read_text()
     for host in cluster.hosts if is_marked else ():
         mark = re.search("^mark='cd reshard && (.*)'$", guide, re.M)[1].replace("/var/lib", "..")
+        (host.folder / "folder.copy.label").write_text("left by an earlier release's restore")
         shell(f"cd {host.folder}; {mark}; tar -xf ../packed.tar; rm ../packed.tar")
     for host in cluster.hosts:
         host.enter += ["strace", "-f", "--seccomp-bpf", "-o", host.folder.with_suffix(".trace")]

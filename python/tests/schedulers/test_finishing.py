@@ -42,7 +42,7 @@ def test_a_trainer_that_outlives_its_job_saves_nothing_more():
         with store.writer("unnamed", shards) as unnamed:
             unnamed.publish(pin="checkpoint").wait()
         run("reshard", "job", "finish")
-        assert (s3.versions("unnamed"), s3.versions("other")) == ([1], [])
+        assert (s3.versions("unnamed", f"{s3.ARCHIVE}/unnamed"), s3.versions("other")) == ([1], [])
         other.publish().wait()
         store.configure("other", archive=s3.ARCHIVE)
         for change in [
@@ -59,6 +59,28 @@ def test_a_trainer_that_outlives_its_job_saves_nothing_more():
         run("reshard", "job", "finish")
         client.check(store, 1)
         assert s3.versions(MODEL) == store.versions(MODEL) == [1]
+
+
+@needs("weed")
+@isolated
+def test_a_job_that_only_reads_a_model_leaves_its_next_job_the_newest_version():
+    archive_only_the_last("127.0.0.1")
+    with running() as cluster, reshard.connect(cluster.url) as store:
+        run("reshard", "job", "resume")
+        for step in 1, 2:
+            client.publish(store, step)
+            store.archive(MODEL)
+        run("reshard", "job", "finish")
+    with running():
+        run("reshard", "job", "resume", "--models", "student")
+        run("reshard", "archive", "restore", MODEL, s3.ARCHIVE, "--pin", "teacher")
+        run("reshard", "archive", "restore", MODEL, s3.ARCHIVE, "--version", "1", "--pin", "reference")
+        run("reshard", "job", "finish", "--models", "student")
+    with running() as cluster, reshard.connect(cluster.url) as store:
+        run("reshard", "job", "resume")
+        assert (store.get(MODEL, "w") == client.weights_at(2)).all()
+        assert store.versions(MODEL) == [2]
+    assert len(s3.versions(MODEL, f"{s3.ARCHIVE}/unnamed")) == 2
 
 
 @needs("weed")

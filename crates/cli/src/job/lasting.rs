@@ -213,7 +213,8 @@ pub async fn finish(FinishArgs { archive, mut models, keep_open, client }: Finis
             Err(error) => return Err(error),
         }
     }
-    let store = store?;
+    let (store, url) = (store?, url.trim_end_matches('/'));
+    let mut places = Vec::from_iter(models.iter().map(|model| (model.clone(), url.to_owned())));
     if !keep_open && !url.is_empty() {
         // A pin says that a version must last, whether or not the job has named its model.
         let is_at_stake = |it: &ModelSummary| {
@@ -221,18 +222,19 @@ pub async fn finish(FinishArgs { archive, mut models, keep_open, client }: Finis
                 && !models.contains(&it.name)
                 && it.versions.iter().any(|it| !it.pins.is_empty())
         };
-        let pinned = Vec::from_iter(store.models(left()).await?.into_iter().filter(is_at_stake));
-        models.extend(pinned.into_iter().map(|it| it.name));
+        // Other jobs may resume a model of the same name from `url`, so these must supersede nothing there.
+        let pinned = store.models(left()).await?.into_iter().filter(is_at_stake);
+        places.extend(pinned.map(|it| (it.name, format!("{url}/unnamed"))));
     }
     let archives = store.status(left()).await?.archives;
-    let set_again = async |model: &String| match archives
+    let set_again = async |(model, url): &(String, String)| match archives
         .iter()
-        .any(|it| it.model == *model && it.settings.url == url.trim_end_matches('/'))
+        .any(|it| it.model == *model && it.settings.url == *url)
     {
         true => Ok(()),
-        false => set_archive(&store, model, &url, None, left()).await,
+        false => set_archive(&store, model, url, None, left()).await,
     };
-    let settings = join_all(models.iter().map(set_again)).await;
+    let settings = join_all(places.iter().map(set_again)).await;
     if !keep_open {
         store.finish_job(left()).await?;
     }

@@ -49,6 +49,13 @@ impl Part {
         dir.path().join(format!("{}.copy.label", self.word()))
     }
 
+    /// A mark has the bytes of a label's file, and holds until that is written again. Earlier releases do so, but leave the mark.
+    fn is_marked(self, dir: &OpenDir) -> io::Result<bool> {
+        let bytes = |path: &Path| Ok::<_, io::Error>(read_bytes(path)?.map(|(_, bytes)| bytes));
+        let Some(mark) = bytes(&self.mark_of_a_copy(dir))? else { return Ok(false) };
+        Ok(self.files(dir).iter().any(|path| bytes(path).is_ok_and(|it| it.as_ref() == Some(&mark))))
+    }
+
     /// Links may put two parts in one folder, so each has its own names.
     fn files(self, dir: &OpenDir) -> [PathBuf; 2] {
         [1, 2].map(|copy| dir.path().join(format!("{}.{copy}.label", self.word())))
@@ -121,7 +128,8 @@ impl Label {
                 return Err(error).context(|| format!("cannot read the label in {:?}", dir.name()));
             }
         };
-        let is_copy = is_copy || part.mark_of_a_copy(dir).exists();
+        let is_copy = is_copy
+            || part.is_marked(dir).context(|| format!("cannot read the label in {:?}", dir.name()))?;
         Ok(Some(Found { label, is_copy, is_whole }))
     }
 
@@ -165,14 +173,19 @@ fn options() -> std::fs::OpenOptions {
     options
 }
 
-/// The label in a sound file, and whether that file is a copy.
-fn read_file(path: &Path) -> io::Result<Option<(Label, bool)>> {
+fn read_bytes(path: &Path) -> io::Result<Option<(File, Vec<u8>)>> {
     let file = match options().read(true).open(path) {
         Err(error) if error.kind() == ErrorKind::NotFound || is_damaged_metadata(&error) => return Ok(None),
         opened => opened?,
     };
     let mut bytes = Vec::new();
     (&file).take(MAX_BYTES).read_to_end(&mut bytes)?;
+    Ok(Some((file, bytes)))
+}
+
+/// The label in a sound file, and whether that file is a copy.
+fn read_file(path: &Path) -> io::Result<Option<(Label, bool)>> {
+    let Some((file, bytes)) = read_bytes(path)? else { return Ok(None) };
     let parse = || {
         let (sum, json) = str::from_utf8(&bytes).ok()?.lines().next()?.split_once(' ')?;
         let is_sound = sum == format!("{:016x}", checksum(json.as_bytes()));
@@ -192,6 +205,22 @@ mod tests {
     fn golden_labels_and_records_are_still_read() {
         use crate::folder::record::Record;
         reshard_golden::Golden::default().json::<Stored>("Label").json::<Record>("Record").check_as("folder");
+    }
+
+    #[test]
+    fn a_mark_holds_only_for_the_label_that_it_was_made_from() {
+        let home = tempfile::tempdir().unwrap();
+        let (dir, part) = (OpenDir::open(home.path()).unwrap(), Part::Folder);
+        let is_copy = || Label::read(&dir, part).unwrap().unwrap().is_copy;
+        Label::new(7, NodeId(8)).write(&dir, part).unwrap();
+        fs::copy(&part.files(&dir)[1], part.mark_of_a_copy(&dir)).unwrap();
+        // A release that knows no marks restores the folder.
+        let restored = Label::new(9, NodeId(8));
+        for path in part.files(&dir) {
+            assert!(is_copy());
+            restored.write_file(&path).unwrap();
+        }
+        assert!(part.mark_of_a_copy(&dir).exists() && !is_copy());
     }
 
     #[test]
