@@ -252,7 +252,7 @@ def test_an_import_waits_for_the_room_of_a_version_that_was_just_removed(make_cl
         "RESHARD_LOG": "info",
     }
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True, env=os.environ | ours) as importing:
-        has_waited = any("waiting until" in line for line in importing.stderr)
+        has_waited = any("waiting until the stores, which lack room" in line for line in importing.stderr)
         for host in cluster.of("store"):
             host.node.send_signal(signal.SIGCONT)
         said = importing.stderr.read()

@@ -313,7 +313,7 @@ def rank(monkeypatch):
     """One with a stand-in for its scheduler, and any version staged."""
     monkeypatch.setattr(_rank, "Served", mock.Mock())
     monkeypatch.setattr(_rank, "models_of", lambda _: torch.nn.ModuleList())
-    monkeypatch.setattr(_rank.Rank, "_ready", lambda *_: (mock.Mock(), None, None))
+    monkeypatch.setattr(_rank.Rank, "_ready", lambda *_: (mock.Mock(kept=frozenset()), None, mock.Mock()))
     return _rank.Rank(mock.MagicMock())
 
 
