@@ -35,12 +35,21 @@ is shown by the mean error of the distinct tokens in 20 samples, under a bound o
 A reference in f32 was tried, to keep the old form. It lowered the largest error only to 0.0485, which would still fail
 now and then.
 
-### A second failure, not traced
+### A second failure: a worker crashes as it starts
 
 In one of those nine runs a worker of Ray died within seconds of its start, before it had run anything of the job's, and
 its output was lost. We guessed at the race between `getenv` and `setenv` that Ray's tracker describes. But none of 156
 workers that did nothing except change their environment died, nor any of 138 of verl's own. The job now prints the logs
 of its workers if one dies.
+
+Those logs later showed the guess to be right, in `test_a_whole_loop_trains_on_what_a_following_replica_generates` on a
+loaded machine. A worker got SIGSEGV in `getenv`, on a background thread, before it had loaded torch or reshard. A trace
+showed that gRPC's threads read `LOCALDOMAIN` and `RES_OPTIONS` about 20 times as a worker starts. Before 2.41, glibc's
+`setenv` frees the list that they read. Turning off Ray's metrics, which its tracker blames, left 18 of those 20 reads.
+
+The tests now give Ray's processes a `setenv` that frees nothing, `python/tests/stacks/safe_setenv.c`. A program that
+sets 300 variables while a thread reads one crashed in 134 of 300 runs without it, and in none of 300 with it. No limit,
+seed or assertion has changed. Any job on Ray with such a glibc can still meet this crash.
 
 ## Test
 

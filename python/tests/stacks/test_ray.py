@@ -17,6 +17,8 @@ from schedulers.network import ROOT, isolated, needs, processes, run, until
 import reshard
 import reshard.ray
 
+from . import safe_setenv
+
 DRIVER = """
 import pathlib, signal, ray, reshard.ray
 ray.init()
@@ -46,6 +48,7 @@ def test_a_job_brings_a_cluster_that_outlives_a_node_and_leaves_nothing():
     s3.start("127.0.0.1")
     Path("folders").mkdir()
     os.environ.update(RESHARD_JOB_DIR=os.path.abspath("folders"), RAY_TMPDIR="/run")
+    safe_setenv.preload(".")
     size = {"num_cpus": 1, "object_store_memory": 10**8, "node_ip_address": "127.0.0.1"}
     machines = Cluster(True, head_node_args=size | {"include_dashboard": False})
     others = [machines.add_node(wait=False, **size) for _ in range(2)]

@@ -32,6 +32,7 @@ from verl.workers.rollout.replica import get_rollout_replica_class
 
 import reshard
 
+from . import safe_setenv
 from .models import nudge
 
 PROMPT = [5, 17, 400, 23, 999]
@@ -223,6 +224,7 @@ def ray_running() -> Iterator[None]:
         tempfile.TemporaryDirectory(prefix="ray-") as folder,
         mock.patch.dict(os.environ, HOME=folder, VLLM_ALLOW_INSECURE_SERIALIZATION="1"),
     ):
+        safe_setenv.preload(folder)
         sizes = {"num_cpus": 16, "num_gpus": RANKS + 1, "object_store_memory": 10**8}
         ray.init(**sizes, include_dashboard=False, _node_ip_address="127.0.0.1", _temp_dir=folder)
         try:
