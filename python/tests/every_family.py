@@ -249,6 +249,10 @@ def outcomes(store, name: str, folder: Path, family: str, presets) -> Iterator[t
             yield preset, "a dict differs"
 
 
+def _format(preset: str) -> str:
+    return PRESETS[preset].get("format", PRESETS[preset]["quant_method"])
+
+
 def assert_exports_load(store, name: str, folder: Path, part: int, presets: list[str], without=()) -> None:
     families, unbuilt, wrong = sorted(CLASSES)[part::PARTS], {}, {}
     for family in families:
@@ -260,7 +264,7 @@ def assert_exports_load(store, name: str, folder: Path, part: int, presets: list
             continue
         for preset in [] if model.config.model_type in without else presets:
             if refusal := export(store, name, model, preset, folder, names="checkpoint"):
-                is_known = family in REFUSED or any(family in it for it in NOT_OPENED.values())
+                is_known = family in REFUSED or family in NOT_OPENED[_format(preset)]
                 wrong |= {} if is_known else {(family, preset): refusal}
             elif found := fault(model, folder, preset, ways=[True]):
                 wrong[family, preset] = found

@@ -61,8 +61,10 @@ def export(store, name: str, trainer: torch.nn.Module, quantize, folder: Path, *
     folder /= str(version)
     command = [*COMMAND, "export", name, folder, *options]
     # What only transformers can't open is exported as it is stored.
-    if subprocess.run(command, capture_output=True).returncode:
-        subprocess.run([*command, "--as-stored"], check=True, capture_output=True)
+    done = subprocess.run(command, capture_output=True, text=True)
+    if done.returncode and "transformers would lose or misread" in done.stderr:
+        done = subprocess.run([*command, "--as-stored"], capture_output=True, text=True)
+    assert not done.returncode, done.stderr
     path = folder / "config.json"
     config = json.loads(path.read_text(), object_hook=lambda it: it | LACKING.get(it.get("model_type"), {}))
     path.write_text(json.dumps(config))
