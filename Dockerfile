@@ -1,6 +1,6 @@
 # Adds reshard to any image that has Python 3.11 or later, pip and glibc 2.28 or later.
 #
-#   docker build -t reshard:0.7.0 .                                     # for the cluster
+#   docker build -t reshard:0.8.0 .                                     # for the cluster
 #   docker build -t vllm-reshard --build-arg BASE=vllm/vllm-openai .    # for an engine or a trainer
 #
 # NOT BUILT by a container engine. docs/operations/kubernetes.md says what has run.

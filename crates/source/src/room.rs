@@ -2,7 +2,8 @@
 //! `journal/room-for-parcels.md`.
 //!
 //! Nothing that has room waits for more, so every wait ends as the link takes bytes. Half of a room is for askers' first
-//! parcels, one each, and no asker gets over half of the rest. So it takes many slow askers to hold up a quick one.
+//! parcels, one each, and no host gets over a quarter of that or half of the rest. So it takes several slow hosts to hold up a
+//! quick one.
 
 use std::{
     collections::BTreeMap,
@@ -11,11 +12,12 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_net::{Address, Load};
+use reshard_wire::PublishId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::parcel::MAX_SHARING_BYTES;
 
-/// The size of each of the two rooms for large models.
+/// The size of each of the three rooms for large models.
 const LARGE_ROOM_BYTES: u32 = 256 << 20;
 /// That of the room for small models, which go first on the link too.
 const SMALL_ROOM_BYTES: u32 = 64 << 20;
@@ -27,6 +29,15 @@ pub enum Making {
     Packed,
     /// Whatever may wait for a disk, or be as long as an extent. It holds up none of the former.
     Read,
+    /// Whole pieces for a reader that has no base, for which no sync must wait.
+    Loaded,
+}
+
+impl Making {
+    /// That of whole pieces, for a reader that has this base.
+    pub fn of_pieces(base: Option<PublishId>) -> Self {
+        base.map_or(Self::Loaded, |_| Self::Read)
+    }
 }
 
 struct Room {
@@ -42,30 +53,46 @@ impl Room {
     }
 }
 
-/// One asker's way into a room.
-struct Door {
-    room: Arc<Room>,
+/// What one asker, or one host, may have of a room: of the half for first parcels, and of the rest.
+#[derive(Clone)]
+struct Allowance {
     first: Arc<Semaphore>,
     more: Arc<Semaphore>,
 }
 
+/// One asker's way into a room.
+struct Door {
+    room: Arc<Room>,
+    /// Its first parcel counts as one, and the others by their bytes.
+    own: Allowance,
+    /// In bytes.
+    host: Allowance,
+}
+
 impl Door {
-    fn to(room: &Arc<Room>) -> Self {
-        let (first, more) = (Semaphore::new(1).into(), Semaphore::new(room.quarter as usize).into());
-        Self { room: room.clone(), first, more }
+    /// `host` is that of the host's other askers.
+    fn to(room: &Arc<Room>, host: Option<&Self>) -> Self {
+        let allow = |first: u32| Allowance {
+            first: Semaphore::new(first as usize).into(),
+            more: Semaphore::new(room.quarter as usize).into(),
+        };
+        let host = host.map_or_else(|| allow(room.quarter / 2), |it| it.host.clone());
+        Self { room: room.clone(), own: allow(1), host }
     }
 
     async fn take(&self, bytes: u64) -> Taken {
-        let bytes = bytes.min(self.room.quarter.into()) as u32;
-        let both = async |own: &Arc<Semaphore>, count, common: &Arc<Semaphore>| {
-            let own = own.clone().acquire_many_owned(count).await.expect("it is never closed");
-            let common = common.clone().acquire_many_owned(bytes).await.expect("nor is this");
-            Taken { room: self.room.clone(), _permits: [own, common] }
+        let (Self { room, own, host }, bytes) = (self, bytes.min(self.room.quarter.into()) as u32);
+        let in_turn = async |counts: [(&Arc<Semaphore>, u32); 3]| {
+            let mut permits = Vec::with_capacity(counts.len());
+            for (semaphore, count) in counts {
+                permits.push(semaphore.clone().acquire_many_owned(count).await.expect("it is never closed"));
+            }
+            Taken { room: room.clone(), _permits: permits }
         };
         tokio::select! {
             biased;
-            taken = both(&self.more, bytes, &self.room.for_more) => taken,
-            taken = both(&self.first, 1, &self.room.for_firsts) => taken,
+            taken = in_turn([(&own.more, bytes), (&host.more, bytes), (&room.for_more, bytes)]) => taken,
+            taken = in_turn([(&own.first, 1), (&host.first, bytes.min(room.quarter / 2)), (&room.for_firsts, bytes)]) => taken,
         }
     }
 }
@@ -73,7 +100,7 @@ impl Door {
 /// Counts a parcel's memory until it is dropped.
 pub struct Taken {
     room: Arc<Room>,
-    _permits: [OwnedSemaphorePermit; 2],
+    _permits: Vec<OwnedSemaphorePermit>,
 }
 
 impl Taken {
@@ -87,6 +114,7 @@ impl Taken {
 pub struct Share {
     packed: Door,
     read: Door,
+    loaded: Door,
 }
 
 impl Share {
@@ -96,6 +124,7 @@ impl Share {
             _ if bytes <= MAX_SHARING_BYTES => return None,
             Making::Packed => &self.packed,
             Making::Read => &self.read,
+            Making::Loaded => &self.loaded,
         };
         Some(Box::pin(door.take(bytes)).await)
     }
@@ -104,29 +133,41 @@ impl Share {
 pub(crate) struct Rooms {
     packed: Arc<Room>,
     read: Arc<Room>,
+    loaded: Arc<Room>,
     small: Arc<Room>,
-    /// By asker, and by whether its model is large.
-    shares: Mutex<BTreeMap<(Address, bool), Weak<Share>>>,
+    /// By whether its model is large, by host and by asker.
+    shares: Mutex<BTreeMap<(bool, String, String), Weak<Share>>>,
 }
 
 impl Default for Rooms {
     fn default() -> Self {
-        let [packed, read, small] = [LARGE_ROOM_BYTES, LARGE_ROOM_BYTES, SMALL_ROOM_BYTES].map(Room::new);
-        Self { packed, read, small, shares: Mutex::default() }
+        let [packed, read, loaded] = [LARGE_ROOM_BYTES; 3].map(Room::new);
+        Self { packed, read, loaded, small: Room::new(SMALL_ROOM_BYTES), shares: Mutex::default() }
     }
 }
 
 impl Rooms {
-    pub fn share(&self, asker: &Address, model_bytes: u64) -> Arc<Share> {
-        let (is_large, mut shares) = (Load::whole(model_bytes).is_large(), self.shares.lock());
-        let known = shares.entry((asker.clone(), is_large)).or_default();
-        known.upgrade().unwrap_or_else(|| {
-            let (packed, read) =
-                if is_large { (&self.packed, &self.read) } else { (&self.small, &self.small) };
-            let share = Arc::new(Share { packed: Door::to(packed), read: Door::to(read) });
-            *known = Arc::downgrade(&share);
-            share
-        })
+    /// Askers on this machine share no link, so each counts as a host.
+    pub fn share(&self, asker: &Address, is_loopback: bool, model_bytes: u64) -> Arc<Share> {
+        let (is_large, asker, mut shares) =
+            (Load::whole(model_bytes).is_large(), asker.to_string(), self.shares.lock());
+        let host = asker.rsplit_once(':').filter(|_| !is_loopback).map_or(&*asker, |it| it.0).to_owned();
+        let (first, key) = ((is_large, host.clone(), String::new()), (is_large, host, asker));
+        if let Some(share) = shares.get(&key).and_then(Weak::upgrade) {
+            return share;
+        }
+        let on_host = shares.range(first..).take_while(|(it, _)| it.0 == key.0 && it.1 == key.1);
+        let neighbour = on_host.filter_map(|(_, share)| share.upgrade()).next();
+        let door = |room, of: fn(&Share) -> &Door| {
+            Door::to(if is_large { room } else { &self.small }, neighbour.as_deref().map(of))
+        };
+        let share = Arc::new(Share {
+            packed: door(&self.packed, |it| &it.packed),
+            read: door(&self.read, |it| &it.read),
+            loaded: door(&self.loaded, |it| &it.loaded),
+        });
+        shares.insert(key, Arc::downgrade(&share));
+        share
     }
 
     /// Forgets the askers that have no call.
@@ -145,7 +186,7 @@ mod tests {
     const PARCEL: u64 = 4 << 20;
 
     fn share(rooms: &Rooms, asker: u32, model_bytes: u64) -> Arc<Share> {
-        rooms.share(&Address::Tcp(format!("host:{asker}")), model_bytes)
+        rooms.share(&Address::Tcp(format!("host{asker}:1")), false, model_bytes)
     }
 
     /// All the room that it gets without waiting.
@@ -172,6 +213,17 @@ mod tests {
         assert!(stuck[0][0].is_scarce());
         assert!(hoard(&share(&rooms, 0, LARGE), Making::Packed, PARCEL).is_empty());
         assert_eq!(hoard(&share(&rooms, 99, LARGE), Making::Packed, PARCEL).len(), 1);
+    }
+
+    #[test]
+    fn slow_hosts_with_many_loaders_leave_room_for_another_host_and_all_of_it_for_syncs() {
+        let (rooms, piece) = (Rooms::default(), 32 << 20);
+        let address = |asker: u32| Address::Tcp(format!("slow{}:{asker}", asker % 3));
+        let shares = Vec::from_iter((0..24).map(|asker| rooms.share(&address(asker), false, LARGE)));
+        let _stuck = Vec::from_iter(shares.iter().map(|it| hoard(it, Making::Loaded, piece)));
+        let healthy = share(&rooms, 0, LARGE);
+        assert_eq!(hoard(&healthy, Making::Loaded, piece).len(), 1);
+        assert_eq!(hoard(&healthy, Making::Read, piece).len(), 3);
     }
 
     #[tokio::test(start_paused = true)]

@@ -88,7 +88,7 @@ impl Workshop {
 
     /// The memory that the parcels of this call may take.
     pub fn share(&self, asker: &Connection, goal: &Goal) -> Arc<Share> {
-        self.rooms.share(asker.peer(), goal.model_bytes)
+        self.rooms.share(asker.peer(), asker.is_loopback() || asker.is_local(), goal.model_bytes)
     }
 
     /// Waits until one more whole extent may be read, for an answer that is short.

@@ -46,6 +46,7 @@ pub enum Absence {
     OutlastsTheTrail,
     AfterARevert,
     Full,
+    AfterAMovedPin,
 }
 
 impl Absence {
@@ -65,6 +66,7 @@ impl Absence {
             Self::Awaited => job.wait_for_saving().await,
             Self::OutlastsTheTrail => job.fill_the_trail().await,
             Self::Full => job.publish_past_a_full_disk(other).await,
+            Self::AfterAMovedPin => job.publish_after_a_moved_pin().await,
             Self::AfterARevert => job.publish_after_a_revert().await,
         }
     }
@@ -228,6 +230,17 @@ impl Job {
         world().machines[holder].disk.borrow_mut().full = true;
         self.commit().await;
         check(chains().is_subset(&self.chains), "the publish copied a chain");
+    }
+
+    async fn publish_after_a_moved_pin(&mut self) {
+        let operator = connect(world().store_count(), false).await;
+        for version in [1, 2, 3] {
+            operator.move_pin(MODEL, version, "prod", DEADLINE).await.expect("it is retained");
+            self.commit().await;
+            let began = now();
+            operator.unpin(MODEL, "prod", DEADLINE).await.expect("it is pinned");
+            check_time(now() - began, 2 * UNDISTURBED, "a change after that publish");
+        }
     }
 
     async fn overtake(&mut self) {

@@ -137,3 +137,8 @@ fn a_store_regains_its_chains_after_an_outage_for_the_deltas_that_it_lacks() {
 fn no_sync_waits_for_a_drain_to_copy_chains() {
     Outage::Drain.play(0);
 }
+
+#[test]
+fn a_rank_that_closes_again_after_a_moved_pin_holds_up_no_change() {
+    play(Absence::AfterAMovedPin);
+}

@@ -81,9 +81,12 @@ impl Fences {
                 // A force may have replaced the entries of another line.
                 let seen =
                     || Some(seen(call)).filter(|it| it.line == place(voter).line).map_or(0, |it| it.entries);
-                let Some((subject, name)) =
+                let Some(name) = name_of(&request) else { return Some(Event::Request(call, request, scope)) };
+                let Some(subject) =
                     guarded(voter, &request).or_else(|| self.overtaken(voter, &request, seen))
                 else {
+                    // One that was told to ask again may need no turn now, and nobody must wait for it.
+                    self.rounds.values_mut().for_each(|round| _ = round.names.remove(&name));
                     return Some(Event::Request(call, request, scope));
                 };
                 let seen = seen();
@@ -114,22 +117,22 @@ impl Fences {
         Some(event)
     }
 
-    /// The subject and the name of a rank's last receipt, if that could undo a rollback which its sender hasn't heard of.
+    /// The subject of a rank's last receipt, if that could undo a rollback which its sender hasn't heard of.
     /// Any other goes straight on, so a sync waits for nothing.
     fn overtaken(
         &self,
         voter: &dyn Consensus,
         request: &CatalogRequest,
         seen: impl Fn() -> u64,
-    ) -> Option<(Subject, u64)> {
-        let CatalogRequest::Receipt(Receipt { publish, rank, closing: Some(_), .. }) = request else {
+    ) -> Option<Subject> {
+        let CatalogRequest::Receipt(Receipt { publish, closing: Some(_), .. }) = request else {
             return None;
         };
         let subject =
             Some(voter.read(|catalog| Some(catalog.groups.get(&publish.group)?.sealed.model.clone()))?);
         let is_overtaken = seen() < self.rollbacks.get(&subject).copied().unwrap_or(self.began)
             || self.in_flight.values().any(|(it, is_rollback)| *is_rollback && *it == subject);
-        is_overtaken.then(|| (subject, checksum(&encode(&(publish, rank)))))
+        is_overtaken.then_some(subject)
     }
 
     /// Takes note of what the leader has begun.
@@ -183,8 +186,22 @@ impl Fences {
     }
 }
 
-/// The subject and the name of a request that could harm a successor.
-fn guarded(voter: &dyn Consensus, request: &CatalogRequest) -> Option<(Subject, u64)> {
+/// What all attempts have in common, of a request that may have to wait its turn.
+fn name_of(request: &CatalogRequest) -> Option<u64> {
+    use CatalogRequest::*;
+    match request {
+        Open(opening) => Some(opening.token),
+        Change { request, .. } | Revert { request, .. } | Promote { request, .. } => Some(request.number),
+        Receipt(receipt) => {
+            receipt.closing.as_ref().map(|_| checksum(&encode(&(receipt.publish, receipt.rank))))
+        }
+        Heartbeat(beat) => beat.store.then_some(beat.peer.id.0),
+        _ => None,
+    }
+}
+
+/// The subject of a request that could harm a successor.
+fn guarded(voter: &dyn Consensus, request: &CatalogRequest) -> Option<Subject> {
     match request {
         CatalogRequest::Open(opening) => {
             let is_retry = |catalog: &Catalog| catalog.group_with(opening.rank, opening.token).is_some();
@@ -194,18 +211,16 @@ fn guarded(voter: &dyn Consensus, request: &CatalogRequest) -> Option<(Subject, 
                     && catalog.open_groups(&opening.model).is_empty()
             };
             let is_harmless = voter.read(|catalog| is_retry(catalog) || takes_nothing(catalog));
-            (!is_harmless).then(|| (Some(opening.model.clone()), opening.token))
+            (!is_harmless).then(|| Some(opening.model.clone()))
         }
-        CatalogRequest::Change { request, change } => {
-            Some((change.model().map(str::to_owned), request.number))
-        }
-        CatalogRequest::Revert { request, model, .. } | CatalogRequest::Promote { request, model, .. } => {
-            Some((Some(model.clone()), request.number))
+        CatalogRequest::Change { change, .. } => Some(change.model().map(str::to_owned)),
+        CatalogRequest::Revert { model, .. } | CatalogRequest::Promote { model, .. } => {
+            Some(Some(model.clone()))
         }
         // It would register the store, which an operator may have removed since.
-        CatalogRequest::Heartbeat(beat) if beat.store => voter
-            .read(|catalog| !catalog.stores.contains_key(&beat.peer.id))
-            .then_some((None, beat.peer.id.0)),
+        CatalogRequest::Heartbeat(beat) if beat.store => {
+            voter.read(|catalog| !catalog.stores.contains_key(&beat.peer.id)).then_some(None)
+        }
         _ => None,
     }
 }

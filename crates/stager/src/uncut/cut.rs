@@ -18,7 +18,8 @@ pub(crate) async fn cut_whole(
     match form {
         Form::Packed(name, gather) => Ok((workshop.pack(share, whole, *name, gather).await?, gather.span())),
         Form::Patches(name, stencils) => {
-            let room = share.take(Making::Read, check_stencils(stencils, whole.len() as u64)?).await;
+            let room =
+                share.take(Making::of_pieces(base), check_stencils(stencils, whole.len() as u64)?).await;
             let (name, bytes, stencils) = (*name, whole.clone(), stencils.clone());
             let pack = move || Parcel::of_pieces(name, base, &bytes, &stencils).map(|it| it.counted_by(room));
             Ok((environment.blocking(pack).await?, 0..whole.len()))

@@ -285,7 +285,7 @@ impl Server {
         {
             return Ok(Parcel::of_patches(name, base, &patches));
         }
-        let room = share.take(Making::Read, whole_bytes).await;
+        let room = share.take(Making::of_pieces(base), whole_bytes).await;
         let extent = self.cache.read_whole(copy).await?;
         let pack = move || {
             let parcel = Parcel::of_pieces(name, base, &extent, &stencils)?.counted_by(room);

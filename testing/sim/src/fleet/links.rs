@@ -28,22 +28,34 @@ fn slowest(times: &[Duration]) -> Duration {
     *times.iter().max().unwrap()
 }
 
+/// The longest path has 3.5 round trips and some hops inside the site, so about one sync in 150 passes 3.75.
 #[test]
 fn a_long_link_adds_few_round_trips_also_after_a_training_step() {
-    for seed in 0..2 {
-        run_fleet(two_sites(None), seed, async |fleet| {
-            fleet.join(ALL).await;
-            fleet.sync(1.0, ALL).await;
-            let mut added = Vec::new();
-            for (share, gap_s) in [(0.02, 0), (0.02, 0), (0.02, 90), (1.0, 0), (0.1, 0)] {
-                sleep(Duration::from_secs(gap_s)).await;
-                let times = fleet.sync(share, ALL).await;
-                added.push((slowest(&times[FAR]) - slowest(&times[HOME])).div_duration_f64(ROUND_TRIP));
-            }
-            println!("round trips: {added:.1?}");
-            assert!(added.iter().all(|round_trips| *round_trips < 3.75));
-        });
+    let by_seed = Vec::from_iter((0..20).map(round_trips_added));
+    println!("round trips: {by_seed:.1?}");
+    assert!(by_seed.iter().flatten().all(|added| *added < 4.25));
+    assert!(by_seed.iter().flatten().filter(|added| **added >= 3.75).count() <= 3);
+    for (sync, usual) in [2.25, 2.25, 2.25, 3.25, 2.25].into_iter().enumerate() {
+        assert!(
+            by_seed.iter().filter(|added| added[sync] < usual).count() > by_seed.len() / 2,
+            "sync {sync}"
+        );
     }
+}
+
+/// By how many round trips the far site is later than the trainer's, in each of five syncs.
+fn round_trips_added(seed: u64) -> Vec<f64> {
+    let (sender, added) = std::sync::mpsc::channel();
+    run_fleet(two_sites(None), seed, async move |fleet| {
+        fleet.join(ALL).await;
+        fleet.sync(1.0, ALL).await;
+        for (share, gap_s) in [(0.02, 0), (0.02, 0), (0.02, 90), (1.0, 0), (0.1, 0)] {
+            sleep(Duration::from_secs(gap_s)).await;
+            let times = fleet.sync(share, ALL).await;
+            sender.send((slowest(&times[FAR]) - slowest(&times[HOME])).div_duration_f64(ROUND_TRIP)).unwrap();
+        }
+    });
+    added.try_iter().collect()
 }
 
 /// The link takes 40 s for the version, which is longer than any patience inside a site. Two like syncs can differ by more than
