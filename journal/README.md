@@ -277,6 +277,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [check-of-adapters-and-votes](check-of-adapters-and-votes.md) | What an independent check tried on dicts, votes, launches, adapters and vLLM, and what it found. | |
 | [checking-launches-holds-and-watches](checking-launches-holds-and-watches.md) | An independent check tried to break the rules for launches, holds, waits, watches and imports. | |
 | [testing-the-fixes-of-0.8](testing-the-fixes-of-0.8.md) | What independent testers ran and found before and after the fixes of 0.8, what they didn't run, and timings beside 0.7. | |
+| [tests-that-fail-by-chance](tests-that-fail-by-chance.md) | The causes of the tests that failed now and then, and those that are still unexplained. | |
 | [engine-record](engine-record.md) | An independent record of real vLLM and SGLang replicas under kills and pauses, with each token checked against its version. | |
 | [slow-parts](slow-parts.md) | A seccomp filter makes disks slow or hung. | |
 | [running-the-recipes](running-the-recipes.md) | A script runs the manual's recipes as they are written. | |

@@ -85,6 +85,7 @@ These lie outside the [fault model](../../docs/guarantees.md#the-fault-model).
 
 Each file says how it ended.
 
+- [A publish after a moved pin stalled the model's changes](a-publish-after-a-moved-pin-stalls-the-models-changes.md)
 - [A keeper's stale base stalls joiners](a-stale-base-stalls-joiners.md)
 - [A store's record could have any credential revoked](a-stores-record-revokes-any-credential.md)
 - [A test wipes a voter while another is still starting](a-test-wipes-a-voter-while-another-starts.md)
@@ -935,6 +936,7 @@ Each file says how it ended.
 - [Saving a small model waits for a slow disk](slow-holder-of-a-small-model-is-never-passed-by.md)
 - [The leader passed sound keepers over, and took a slow one back](slow-keepers-are-misjudged.md)
 - [The last copy on a slow disk was never read](slow-last-copy-is-never-read.md)
+- [Slow loaders stopped healthy readers](slow-loaders-stop-healthy-readers.md)
 - [A slow owner holds up a whole version](slow-owner-holds-up-a-whole-version.md)
 - [A slow rack's copies were moved out and back](slow-rack-has-its-copies-moved-out-and-back.md)
 - [A snapshot that took over 120 s never arrived](slow-snapshot-never-arrives.md)
