@@ -10,7 +10,7 @@ A parcel that is a copy for its asker takes its bytes from a *room* before it is
 
 - A source has four rooms: 256 MiB each for packing from memory, for what else a sync needs, and for `load`, and 64 MiB for small models. So loaders hold up no `fetch`, and neither holds up a small model.
 - Half of a room is for each asker's first parcel, and no host gets over a quarter of that, or half of the rest. So it takes four slow hosts to fill a room. At first only askers had limits, and [one host's eight loaders filled it](bugs/slow-loaders-stop-healthy-readers.md).
-- While over half of those first shares are taken, an asker that takes no byte for 5 s loses its call. We first did that always, and the scenario of eight paused readers showed that it ended calls which were in nobody's way.
+- While over half of those first shares are taken, the room's or its host's, an asker that takes no byte for 5 s loses its call. We first did that always, and the scenario of eight paused readers showed that it ended calls which were in nobody's way.
 - Patches take no room. Long cuts are now sent from the memory that all askers share, where they were copied for each, and short parcels are bounded by their calls.
 
 ## Options
@@ -27,4 +27,4 @@ Only the last was built.
 
 ## What is left
 
-Four hosts that are slow but never still can fill the room for `load`, and so set the pace of other loaders. Loaders on one host wait for its paused ones, for up to 30 s each. `load` would avoid that by asking for packed parcels of 4 MiB.
+Four hosts that are slow but never still can fill the room for `load`, and so set the pace of other loaders. Processes that ask from one host [wait for its paused ones](bugs/a-paused-reader-stops-its-neighbours-on-the-host.md). `load` would avoid that by asking for packed parcels of 4 MiB.

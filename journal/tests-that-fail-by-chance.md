@@ -12,7 +12,7 @@ Two of four hand-ins had failed on tests that usually pass. We ran the Rust test
 | Eight lines in tests of faults | They indexed a status that is empty if the catalog takes 5 s. None was seen to fail. | They wait for one. |
 | The simulation's racks, seed 14 | [A real loss](bugs/thinning-gives-up-a-rack.md), which new delays brought out. | The product. |
 | A slow holder gets its delta from the writer | It took any repair for a cancelled put, and the leader looks for repairs once a second. | The leader can't reach the holder for the 0.5 s in which the put arrives. That would hide a cancellation by the leader, which has no way to make one. |
-| A long link adds few round trips | Its limit of 3.75 lay within the noise of [the longest path](round-trips.md), which has 3.5 and the hops inside the site. Of 295 syncs on 59 seeds, two took 3.8. The release failed on one set of seeds in 20. | It judges 100 syncs in place of 10, the old ones among them. At most three may reach 3.75 and none 4.25, and each kind's median has a limit of its own. If one sync in ten became slow, the old test would pass 35% of the time, and this one 0.8%. |
+| A long link adds few round trips | Its limit of 3.75 lay within the noise of [the longest path](round-trips.md), which has 3.5 and the hops inside the site. Of 295 syncs on 59 seeds, two took 3.8. The release failed on one set of seeds in 20. | It judges 100 syncs in place of 10, the old ones among them. At most three may reach 3.75 and none 4.25, and each kind's median has a limit of its own. If one sync in ten became slow, the old test would pass 35% of the time, and this one 0.8%. A second reader (a model) found the old test wrong, and the new one stricter on medians and on over 2.5% of slow syncs, but looser on a single sync. |
 
 ## The simulation deals its delays anew
 

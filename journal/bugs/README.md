@@ -6,6 +6,7 @@ Each file has one bug, with its cause, its test and how it ended. `scripts/index
 
 The [known issues](../../docs/known-issues.md) say what to do about each.
 
+- [Paused readers hold up their neighbours on the host](a-paused-reader-stops-its-neighbours-on-the-host.md)
 - [A host that names two racks counts as a second rack behind a full trail](disputed-host-is-a-second-rack-behind-a-full-trail.md)
 - [Engines rounded a layer that stays plain for its shape](engines-round-a-layer-that-stays-plain-for-its-shape.md)
 - [A first version passed a weight that had overflowed](first-version-passes-an-overflow.md)

@@ -87,7 +87,7 @@ impl Door {
             for (semaphore, count) in counts {
                 permits.push(semaphore.clone().acquire_many_owned(count).await.expect("it is never closed"));
             }
-            Taken { room: room.clone(), _permits: permits }
+            Taken { room: room.clone(), hosts_firsts: host.first.clone(), _permits: permits }
         };
         tokio::select! {
             biased;
@@ -100,13 +100,16 @@ impl Door {
 /// Counts a parcel's memory until it is dropped.
 pub struct Taken {
     room: Arc<Room>,
+    hosts_firsts: Arc<Semaphore>,
     _permits: Vec<OwnedSemaphorePermit>,
 }
 
 impl Taken {
-    /// Whether so many askers have room that the next may find none.
+    /// Whether so many askers have room that the next may find none, on any host or on this one.
     pub(crate) fn is_scarce(&self) -> bool {
-        self.room.for_firsts.available_permits() < self.room.quarter as usize
+        let quarter = self.room.quarter as usize;
+        self.room.for_firsts.available_permits() < quarter
+            || self.hosts_firsts.available_permits() < quarter / 4
     }
 }
 
@@ -224,6 +227,13 @@ mod tests {
         let healthy = share(&rooms, 0, LARGE);
         assert_eq!(hoard(&healthy, Making::Loaded, piece).len(), 1);
         assert_eq!(hoard(&healthy, Making::Read, piece).len(), 3);
+    }
+
+    #[test]
+    fn room_is_scarce_once_a_host_has_used_up_its_first_parcels() {
+        let share = share(&Rooms::default(), 0, LARGE);
+        assert!(!hoard(&share, Making::Packed, PARCEL)[0].is_scarce());
+        assert!(hoard(&share, Making::Read, 32 << 20)[0].is_scarce());
     }
 
     #[tokio::test(start_paused = true)]
